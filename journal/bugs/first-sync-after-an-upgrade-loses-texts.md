@@ -89,3 +89,5 @@ The tester of the final fixes, a model, showed that a twin's own title also pass
 
 **Open,** each with an expected failure. The picture still gets the old texts. If it moves to the later name again, it brings them along, and they overwrite the corrections. The note is also lost with the cache, which has no test.
 We did not change which texts a sync writes, since such changes have caused new losses before.
+
+**Outcome.** Closed by [the sync that does not guess](../sync-as-a-plan.md). A sync no longer fills or picks texts among old names. Where a picture has two sets, its file fails and offers both. Three of the seven open cases pass as they were, and four end in such a doubt.

@@ -18,3 +18,5 @@ Files that have only swapped or shifted names within the folder do not fail.
 `test_paths_that_serve_many_works.py` is the later tester's script, which failed for it. Its removal of a box may now exit with 1. `test_removes_a_folder_by_what_its_files_hold_now` was changed for the first fix, and is back as it was.
 
 **Cost.** One more read for each other image that a path has held, and an entry in memory for each change that the cache knows of. Neither was measured. The cache's format is the same.
+
+**Outcome.** Closed by [the sync that does not guess](../sync-as-a-plan.md). The removal asks the network for the file's names, and fails for any other image that may be its own. The open case passes.

@@ -1,6 +1,6 @@
 # A removed file returns if it is both changed and moved
 
-**Open in part.** It was known since [the first fix](moved-file-comes-back.md), which said that nothing could tell.
+It stayed open in part until the outcome below. It was known since [the first fix](moved-file-comes-back.md), which said that nothing could tell.
 
 **Cause.** A removal is known by the image's id, and its rescan by its path. This file has neither.
 
@@ -22,3 +22,5 @@ removed one's name is refused too. The tests of syncs did just that with their s
 and `new file` is an expected failure.
 In `tests/bugs/test_rescanned_and_moved.py`, `test_the_rescan_of_a_removed_picture_is_refused_without_the_cache` failed without the second fix, and
 `test_a_withdrawn_thumbnail_stays_away_if_the_rescan_is_saved_elsewhere` is an expected failure.
+
+**Outcome.** Closed by [the sync that does not guess](../sync-as-a-plan.md). A removed or withdrawn picture's look stays in the network. Its rescan under any name is in doubt, or has no thumbnail.

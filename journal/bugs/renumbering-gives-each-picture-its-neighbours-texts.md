@@ -32,3 +32,5 @@ after the others. A sync under a new prefix, or after a rename, now copies the t
 withdrawals, removals, syncs that fail after some writes, plain syncs and lost caches, and compares the whole catalogue with a model after each step.
 `MOSAIC_SYNC_SEEDS` sets how many seeds it runs. Seeds 0 to 3 failed before the fix, as did each of the cases. With it seven seeds ran, and all passed.
 Each took some 35 s on two crowded cores, so two are the default. The model leaves out documents, twins, and files that leave the folder.
+
+**Outcome.** Closed by [the sync that does not guess](../sync-as-a-plan.md). `--replace` hands texts only to a picture that looks alike. Any other file fails until its predecessor's folder is synced, or it is given alone.

@@ -1,6 +1,6 @@
 # A twin that takes the other's path can be taken for it
 
-**Found by** the fixer of syncs, a model, with random histories of copies and hard links. **It is open.**
+**Found by** the fixer of syncs, a model, with random histories of copies and hard links. It stayed open until the outcome below.
 
 **How it shows.** Two files hold one picture, and one moves to the other's path between two syncs. If they are hard links, it keeps that path's texts.
 If either was removed by name, the removal stays with the path: the removed file counts as listed, or the other is skipped and named.
@@ -14,3 +14,5 @@ If either was removed by name, the removal stays with the path: the removed file
 **Cost.** None, since nothing was changed.
 
 **Tests.** The last two in `tests/bugs/test_twins_that_move.py` are expected to fail.
+
+**Outcome.** Closed by [the sync that does not guess](../sync-as-a-plan.md). Inodes are no longer asked. Files of one picture are interchangeable, so texts and removals stay with the names, and the tests require that.
