@@ -11,11 +11,11 @@ from pathlib import Path
 from .faults import Faults
 from .hosts import ISOLATE, Loopback, Namespaces
 from .machine_faults import MACHINES, MachineFaults
+from .merge_faults import MergeFaults
 from .processes import Processes
 from .record import read_record
 from .report import report
 from .runs import RECORD_FILE, record_network, run_with_faults
-from .wide_faults import WideFaults
 
 LONG_SIZES = ((3, 3), (5, 5), (12, 6), (32, 16), (104, 13))  # peers, machines
 
@@ -95,7 +95,7 @@ def main() -> bool:
         machines = options.machines or options.peers
         hosts = Namespaces(machines) if options.partitions or options.disks else Loopback()
         network = Processes(options.dir.resolve(), machines, hosts, options.disks, options.upgrade_from)
-        kind = MachineFaults if options.command == "machines" else WideFaults if options.wide else Faults
+        kind = MachineFaults if options.command == "machines" else MergeFaults if options.wide else Faults
         run_with_faults(network, options.peers, options.seed, options.rate, options.rounds, options.faults, kind)
     else:
         token = options.token_file.read_text().strip()

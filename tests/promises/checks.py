@@ -6,11 +6,11 @@ import itertools
 import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 from .listings import Key, Listings
-from .record import ABANDONED, BROKEN, OUTSIDE_FAULTS, REPAIRED_COPIES, UNDECIDED, Call, Event, Record
+from .record import ABANDONED, BROKEN, OUTSIDE_FAULTS, REPAIRED_COPIES, UNDECIDED, WRITES, Call, Event, Fork, Record
 
 SAVED_COPIES = 3
 SMALLEST_BUDGET = 80  # The default breadth of docs/searching.md.
@@ -166,9 +166,15 @@ def _gets_by_image(record: Record) -> dict[str, list[Call]]:
     return gets
 
 
+def _any_forked(forks: list[Fork], calls: list[Call]) -> bool:
+    """A write takes over texts, and ends other images of its name, only as far as its own side knows them."""
+    pairs = itertools.permutations(calls, 2) if forks else ()
+    return any(fork.hides(a, b) for a, b in pairs if a.kind in WRITES and a.start <= b.end for fork in forks)
+
+
 def one_replacement_remains(record: Record, _: Listings) -> Verdicts:
     """If all publishes of a name replaced and were acknowledged, one image has it afterwards, however they raced."""
-    removals, gets = _first_removals(record), _gets_by_image(record)
+    removals, gets, forks = _first_removals(record), _gets_by_image(record), record.forks()
     for key, publishes in _publishes_by_name(record).items():
         images = {call.image for call in publishes}
         if len(images) < 2 or not all(call.replaces and call.status == 200 for call in publishes):
@@ -176,21 +182,24 @@ def one_replacement_remains(record: Record, _: Listings) -> Verdicts:
         over = max(call.end for call in publishes)
         removed = min(removals[key[0], subject] for subject in (*images, key[1]))
         reads = [[get for get in gets[image] if over < get.start and get.end < removed] for image in images]
-        if all(reads):
+        if all(reads) and not _any_forked(forks, publishes + [of_one[0] for of_one in reads]):
             remaining = sum(_listing_in(of_one[0], key) is not None for of_one in reads)
             yield _verdict(reads[-1][0], remaining == 1, f"{remaining} images have the name {key[1]}")
 
 
 def omitted_fields_are_kept(record: Record, _: Listings) -> Verdicts:
     """A listing that was published twice in turn has the rights of the second, or if that gave none, of the first."""
-    removals, gets = _first_removals(record), _gets_by_image(record)
+    removals, gets, forks = _first_removals(record), _gets_by_image(record), record.forks()
+    edited = {(call.publisher, call.name) for call in record.calls_of("edit")}
     for key, publishes in _publishes_by_name(record).items():
         first, second = publishes[0], publishes[-1]
         in_turn = len(publishes) == 2 and first.image == second.image and first.end < second.start
         if not (in_turn and first.status == second.status == 200 and first.parameter("rights")):
             continue
+        if key in edited:  # Left to `edits_are_kept`.
+            continue
         expected = first.parameter("rights") if second.parameter("rights") is None else second.parameter("rights")
-        for get in gets[first.image]:
+        for get in (get for get in gets[first.image] if not _any_forked(forks, [*publishes, get])):
             if second.end < get.start and get.end < min(removals[key[0], first.image], removals[key]):
                 rights = (_listing_in(get, key) or {}).get("rights", "")
                 yield _verdict(get, rights == expected, f"the rights of {key[1]} are {rights!r}, not {expected!r}")
@@ -367,7 +376,7 @@ def _reads_in_turn(images: Iterable[str], gets: dict[str, list[Call]], start: fl
 def edits_are_kept(record: Record, _: Listings) -> Verdicts:
     """Some image of a name has the rights of its last edit, whatever replaced the edited listing or was given up."""
     removals, gets, publishes = _first_removals(record), _gets_by_image(record), _publishes_by_name(record)
-    edits = defaultdict(list)
+    edits, forks = defaultdict(list), record.forks()
     for call in record.calls_of("edit"):
         if call.status in (200, *UNDECIDED):
             edits[call.publisher, call.name].append(call)
@@ -379,7 +388,8 @@ def edits_are_kept(record: Record, _: Listings) -> Verdicts:
         # Oldest first, since an unfinished replacement lists the new image before it ends the old.
         images = dict.fromkeys(call.image for call in publishes[key])
         removed = min(removals[key[0], subject] for subject in (*images, key[1]))
-        if reads := _reads_in_turn(images, gets, max(call.end for call in writes), removed):
+        reads = _reads_in_turn(images, gets, max(call.end for call in writes), removed)
+        if reads and not _any_forked(forks, writes + reads):
             shown, given = [(_listing_in(get, key) or {}).get("rights") for get in reads], last.parameter("rights")
             yield _verdict(reads[-1], given in shown, f"the rights of {key[1]} are {shown}, and not {given}")
 
@@ -396,6 +406,68 @@ def healthy_means_two_machines(record: Record, listings: Listings) -> Verdicts:
         for audit in _answered(record, "audit"):
             if spell.start < audit.start and audit.end < spell.end and listings.must_exist(audit.image, audit):
                 yield _verdict(audit, audit.answer["min_machines"] >= 2, "one machine has every copy of a posting")
+
+
+def _gets_show_writes(record: Record, listings: Listings, writes: Iterable[Call], after: float) -> Verdicts:
+    gets = _gets_by_image(record)
+    for image in dict.fromkeys(write.image for write in writes):
+        for get in gets[image]:
+            if after < get.start:
+                yield _compare_listings(get, image, get.answer["listings"] if get.status == 200 else [], listings)
+
+
+def forks_are_merged(record: Record, listings: Listings) -> Verdicts:
+    """What the live holders acknowledged after a `recover` without them counts once they have handed it in."""
+    for fork in record.forks():
+        writes = (w for w in _answered(record, "publish", "remove") if fork.covers(w) and fork.is_cut_off(w))
+        yield from _gets_show_writes(record, listings, writes, fork.whole.end)
+
+
+def rebuilt_is_whole_or_partial(record: Record, _: Listings) -> Verdicts:
+    """Once the rebuilt side has shown an untouched image from before a fork, no complete search there misses it."""
+    gets, unforked = _gets_by_image(record), Listings(Record(record.calls))
+    for fork in record.forks():
+        touched = {call.image for call in record.calls_of(*WRITES) if fork.covers(call)}
+        touched |= {call.image for call in record.calls_of("remove") if call.start < fork.whole.end}
+        for search in _answered(record, "search"):
+            if search.one_changed and fork.covers(search) and not fork.is_cut_off(search):
+                before = (get for get in gets[search.image] if fork.follows_the_rebuild(get) and get.end < search.start)
+                shown = search.image not in touched and any(get.status == 200 for get in before)
+                if shown and unforked.must_exist(search.image, search):
+                    kept = search.answer["partial"] or search.image in _ids(search)
+                    yield _verdict(search, kept, "a complete answer lacks an image whose record has survived")
+
+
+def restores_undo_nothing(record: Record, listings: Listings) -> Verdicts:
+    """A restore is no write to the other checks. These are their cases in which its backup was out of date."""
+    for restore in record.events_of("restore"):
+        taken = max(backup.end for backup in record.events_of("backup") if backup.end <= restore.start)
+        writes = (w for w in _answered(record, "publish", "remove") if taken < w.start and w.end < restore.end)
+        yield from _gets_show_writes(record, listings, writes, restore.end)
+
+
+def backups_are_whole(record: Record, listings: Listings) -> Verdicts:
+    """After a restore, a new network answers as the old one might have while its last backup was being taken."""
+    reads = []
+    for call in record.restored:
+        backup = max((e for e in record.events_of("backup") if e.end <= call.start), key=lambda event: event.end)
+        reads.append(replace(call, start=backup.start, end=backup.end))
+    for check in (
+        saved_is_known,
+        identical_is_top,
+        found_through_postings,
+        copies_are_returned,
+        removed_is_gone,
+        listings_are_current,
+        catalogue_is_current,
+        searches_account_for_words,
+        refusals_are_explicit,
+        requests_are_answered,
+    ):
+        yield from check(Record(reads), listings)
+    with_writes = Record(record.calls_of(*WRITES) + reads, record.events_of("fork") + record.events_of("apart"))
+    for check in (saved_on_three, one_replacement_remains, omitted_fields_are_kept, edits_are_kept):
+        yield from check(with_writes, listings)
 
 
 Check = Callable[[Record, Listings], Verdicts]
@@ -429,6 +501,10 @@ WIDE_CHECKS: dict[Check, str] = {
     edits_are_kept: "wide",
     nearest_is_top: "wide",
     healthy_means_two_machines: "spread",
+    forks_are_merged: "fork",
+    rebuilt_is_whole_or_partial: "fork",
+    restores_undo_nothing: "restore",
+    backups_are_whole: "backup",
 }
 
 

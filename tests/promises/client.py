@@ -34,11 +34,12 @@ def _is_readable_soon(connection: socket.socket) -> bool:
 
 
 class Client:
-    def __init__(self, recorder: Recorder, token: str, seed: int) -> None:
+    def __init__(self, recorder: Recorder, token: str, seed: int, restored: bool = False) -> None:
         self.recorder = recorder
         self.in_doubt: set[int] = set()  # Images with a write that may have reached only some holders.
         self._token = token
         self._seed = seed
+        self._restored = restored
         self._titles = itertools.count()
         self._directories: dict[str, Directory] = {}
 
@@ -229,4 +230,4 @@ class Client:
         finally:
             connection.close()
         call = replace(call, start=start, end=self.recorder.now(), request=f"{method} {target}")
-        return replace(call, status=status, answer=answer, retry_after=retry_after)
+        return replace(call, status=status, answer=answer, retry_after=retry_after, restored=self._restored)

@@ -10,6 +10,10 @@ to a removal by name writes nothing at all, but rules out the publishes that end
 
 An edit changes no title, and so is no write here. But one that overlaps a replacement may count as the later of the
 two, and its listing then stays.
+
+While a `recover` has forked the network, only a write that the reader's side must know overrides another. Afterwards all
+do, except that a removal by name or a replacement may have missed a publish that was hidden from it. Listings are
+merged whole, so an edit from which a publish was hidden may bring back the title that it saw.
 """
 
 from __future__ import annotations
@@ -18,9 +22,10 @@ import bisect
 import itertools
 import math
 from collections import defaultdict
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
-from .record import UNDECIDED, Call, Record
+from .record import UNDECIDED, Call, Fork, Record
 
 Key = tuple[str, str]  # publisher, name
 Allowed = dict[Key, set[str | None]]  # None stands for no listing.
@@ -36,8 +41,13 @@ class _Write:
         return self.call.over
 
 
+def _undecided(call: Call) -> Call:
+    return replace(call, status=503)
+
+
 class _Register:
-    def __init__(self, writes: list[_Write], misses: list[Call]) -> None:
+    def __init__(self, writes: list[_Write], misses: list[Call], forks: Sequence[Fork] = ()) -> None:
+        self._forks = forks
         self._misses = misses
         self._by_end = sorted(writes, key=lambda write: write.call.end)
         self._ends = [write.call.end for write in self._by_end]
@@ -45,6 +55,15 @@ class _Register:
         self._latest_acknowledged_start = list(itertools.accumulate(starts, max, initial=-math.inf))
 
     def allowed(self, read: Call) -> set[str | None]:
+        fork = next((fork for fork in self._forks if fork.covers(read)), None)
+        return (self._as_known_to(read, fork) if fork else self)._standing_titles(read)
+
+    def _as_known_to(self, read: Call, fork: Fork) -> _Register:
+        others = (write for write in self._by_end if write.call is not read)
+        writes = [_Write(_undecided(w.call), w.title) if fork.hides(w.call, read) else w for w in others]
+        return _Register(writes, [miss for miss in self._misses if not fork.hides(miss, read)])
+
+    def _standing_titles(self, read: Call) -> set[str | None]:
         horizon = self._latest_acknowledged_start[bisect.bisect_left(self._ends, read.start)]
         standing = [write for write in self._by_end[bisect.bisect_left(self._ends, horizon) :] if write.end >= horizon]
         missed = max((miss.start for miss in self._misses if miss.end < read.start), default=-math.inf)
@@ -54,6 +73,25 @@ class _Register:
             if write.call.start <= read.end and write.call is not read and (write.title is None or write.end >= missed)
         }
         return titles | {None} if horizon == -math.inf else titles
+
+
+def _as_far_as_they_knew(by_name: list[Call], publishes: list[Call], forks: list[Fork]) -> list[Call]:
+    def knew_all(call: Call) -> bool:
+        return not any(fork.hides(write, call) for fork in forks for write in publishes if write.start <= call.end)
+
+    return [call if knew_all(call) else _undecided(call) for call in by_name if call.status != 404 or knew_all(call)]
+
+
+def _older_titles(edits: list[Call], publishes: list[Call], forks: list[Fork]) -> list[_Write]:
+    """They stand in for the publish that an edit missed, and so end with it: no edit undoes a removal."""
+    return [
+        _Write(missed, seen.title)
+        for edit in edits
+        for missed in publishes
+        if missed.start <= edit.end and any(fork.hides(missed, edit) for fork in forks)
+        for seen in publishes
+        if (edit.answer["title"] == seen.title if edit.status == 200 else seen.start <= edit.end)
+    ]
 
 
 class Listings:
@@ -72,22 +110,25 @@ class Listings:
                 edits[call.image, (call.publisher, call.name)].append(call)
         self._registers: dict[str, dict[Key, _Register]] = {}
         self._images_under: dict[Key, list[str]] = defaultdict(list)
+        forks = record.forks()
         for image, calls in by_image.items():
             self._registers[image] = {}
             for key in {(call.publisher, call.name) for call in calls if call.kind == "publish"}:
                 own = [call for call in calls if call.publisher == key[0] and call.name in ("", key[1])]
                 wide = [call for call in by_name[key] if call.removes_by_name or call.image != image]
+                publishes = [call for call in own if call.kind == "publish"]
+                wide = _as_far_as_they_knew(wide, publishes, forks)
                 writes = [_Write(call, call.title if call.kind == "publish" else None) for call in own]
                 writes += [_Write(call, None) for call in wide]
                 writes += [
-                    _Write(replace(edit, status=503), call.title)
+                    _Write(_undecided(edit), call.title)
                     for edit in edits[image, key]
                     if any(other.replaces and other.overlaps(edit) for other in wide)
-                    for call in own
-                    if call.kind == "publish"
+                    for call in publishes
                 ]
+                writes += _older_titles(edits[image, key], publishes, forks)
                 misses = [call for call in wide if call.status == 404]
-                self._registers[image][key] = _Register([w for w in writes if w.call.status != 404], misses)
+                self._registers[image][key] = _Register([w for w in writes if w.call.status != 404], misses, forks)
                 self._images_under[key].append(image)
 
     @property

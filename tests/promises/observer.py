@@ -98,6 +98,19 @@ class Observer:
             lambda at: lists_exactly(live_ids, self._client.directory(at)),
         )
 
+    def expect_one_network(self) -> None:
+        """Like `expect_directories`, for peers that may yet take new ids."""
+
+        def is_one() -> bool:
+            endpoints, ids = self._workload.endpoints, {status["id"] for status in self._statuses()}
+            directories = map(self._client.directory, endpoints)
+            return len(ids) == len(endpoints) and all(lists_exactly(ids, directory) for directory in directories)
+
+        self.expect("all peers are in one network", is_one)
+
+    def expect_catalogues(self) -> None:
+        self.expect("the catalogues are read", self._read_catalogues)
+
     def expect_departed_to_stay_gone(self) -> None:
         """Judges each peer's first answer, since waiting would also pass a peer that is found dead anew."""
         live_ids = self._ids_of(self._workload.endpoints)
@@ -190,10 +203,10 @@ class Observer:
             "every image is read back, with all its copies",
             partial(read_back, self._client, self._workload.endpoints, len(machines)),
         )
-        self.expect("the catalogues are read", self._read_catalogues)
+        self.expect_catalogues()
         self._for_each_image("every image is removed", self._remove)
         self._recorder.mark("emptied")
-        self.expect("the catalogues are read", self._read_catalogues)
+        self.expect_catalogues()
         self.expect("no peer stores a posting or an image", lambda: self._at_every_peer(_stores_nothing))
         self.expect("words have split", lambda: self._at_every_peer(lambda s: s["vocabulary"]["splits"] > 0))
         self.expect("words have merged", lambda: self._at_every_peer(lambda s: s["vocabulary"]["merges"] > 0))
@@ -218,12 +231,12 @@ class Observer:
         return list({at.publisher: at for at in random.sample(endpoints, len(endpoints))}.values())
 
     def _for_each_image(self, what: str, wait: Callable[[int], Wait]) -> None:
-        self._expect_all(what, {number: wait(number) for number in self._workload.numbers()})
+        self.expect_all(what, {number: wait(number) for number in self._workload.numbers()})
 
     def _expect_of_each(self, what: str, endpoints: Iterable[Endpoint], holds: Callable[[Endpoint], bool]) -> bool:
-        return self._expect_all(what, {at.address: until(partial(holds, at)) for at in endpoints})
+        return self.expect_all(what, {at.address: until(partial(holds, at)) for at in endpoints})
 
-    def _expect_all(self, what: str, waits: dict[Item, Wait]) -> bool:
+    def expect_all(self, what: str, waits: dict[Item, Wait]) -> bool:
         start = self._recorder.now()
         if left := sweep(waits, self._recorder.now):
             what += f", but not {len(left)}: {' '.join(map(str, left[:MOST_ITEMS_NAMED]))}"

@@ -49,6 +49,7 @@ class Call:
     authorized: bool = True
     hung_up: float | None = None  # When the client gave up, if it did so before the answer.
     not_after: str | None = None  # With this limit it gave up unseen. Otherwise it closed its sending half.
+    restored: bool = False  # It asked a new network, into which the backups so far were restored.
 
     @property
     def over(self) -> float:
@@ -99,6 +100,10 @@ class Event:
     silence:     some peers were paused all this while, which was too short for them to lose a seat.
     wide:        the load has edits, keypoints and near twins.
     spread:      all this while, three machines or more were up, and every peer had said `healthy` since they were.
+    fork:        from the start of a `recover` without the live peers in `what`, until they had handed in what they held.
+    apart:       from the end of that `recover`, until the two sides could reach each other again.
+    backup:      a backup was being taken.
+    restore:     the last backup was being restored into the same network.
     recovered:   every earlier fault is over and repaired.
     expectation: the driver waited for `what`, and `met` says whether it came.
     rest:        faults and load have ended on `peers` peers and `machines` machines. The final sweep follows.
@@ -114,17 +119,50 @@ class Event:
     met: bool = True
 
 
+@dataclass(frozen=True)
+class Fork:
+    whole: Event
+    apart: Event
+
+    def covers(self, call: Call) -> bool:
+        return self.whole.start <= call.end and call.start <= self.whole.end
+
+    def is_cut_off(self, call: Call) -> bool:
+        return call.peer in self.whole.what.split()
+
+    def follows_the_rebuild(self, call: Call) -> bool:
+        return not self.is_cut_off(call) and self.apart.start < call.start
+
+    def hides(self, write: Call, call: Call) -> bool:
+        """Whether the call may miss an earlier write. Each side must know its own, and the live holders their past."""
+        if not self.covers(call):
+            return False
+        if not self.is_cut_off(call):
+            return not self.follows_the_rebuild(write)
+        return self.apart.end < call.end or not (write.end < self.whole.start or self.is_cut_off(write))
+
+
 @dataclass
 class Record:
     calls: list[Call] = field(default_factory=list)
     events: list[Event] = field(default_factory=list)
     unix_time: float = 0  # Of time 0.
+    restored: list[Call] = field(default_factory=list)  # These are not among `calls`.
+
+    def add(self, item: Call | Event) -> None:
+        if isinstance(item, Event):
+            self.events.append(item)
+        else:
+            (self.restored if item.restored else self.calls).append(item)
 
     def calls_of(self, *kinds: str) -> list[Call]:
         return [call for call in self.calls if call.kind in kinds]
 
     def events_of(self, kind: str) -> list[Event]:
         return [event for event in self.events if event.kind == kind]
+
+    def forks(self) -> list[Fork]:
+        return list(map(Fork, self.events_of("fork"), self.events_of("apart")))
 
     def with_fault_times(self, unix_spells: Sequence[tuple[float, float]]) -> Record:
         """Faults from outside then excuse nothing that began and ended between these spells."""
@@ -141,10 +179,7 @@ def read_record(path: Path) -> Record:
         record = Record(unix_time=header["unix_time"])
         for line in lines:
             item = json.loads(line)
-            if "status" in item:
-                record.calls.append(Call(**item))
-            else:
-                record.events.append(Event(**item))
+            record.add(Call(**item) if "status" in item else Event(**item))
     return record
 
 

@@ -45,7 +45,7 @@ def with_rights(at, title, parameter):
 
 
 def edit(at, rights="new", status=200, **fields):
-    answer = NOT_FOUND if status == 404 else {}
+    answer = NOT_FOUND if status == 404 else {"title": "t1"}
     return call("edit", at, answer, status, name="a", request=f"PATCH /v1/images/x?name=a&rights={rights}", **fields)
 
 
@@ -92,8 +92,19 @@ def status(at, postings):
     return call("status", at, {"stored": {"postings": postings}})
 
 
+def cut_off(step):
+    return replace(step, peer="far")
+
+
+def restored(step):
+    return replace(step, restored=True)
+
+
 def record_of(history):
-    return Record([i for i in history if isinstance(i, Call)], [i for i in history if isinstance(i, Event)])
+    record = Record()
+    for item in history:
+        record.add(item)
+    return record
 
 
 def failing_checks(record):
@@ -119,6 +130,9 @@ SPREAD = [*SAVED, Event("spread", 4, 9)]
 EDITED, UNEDITED = listing() | {"rights": "new"}, listing() | {"rights": "mine"}
 REPLACED = [*WIDE, edit(2), replacing(2.5)]
 NEAR = [*WIDE, publish(0, image="y")]
+FORK = [Event("fork", 10, 30, "far"), Event("apart", 11, 20)]
+BACKUP = Event("backup", 4, 6)
+RESTORE = [*SAVED, BACKUP, Event("restore", 10, 11)]
 
 # The check, what happened before, a right last step, and a wrong one.
 CASES = [
@@ -260,6 +274,45 @@ CASES = [
     ),
     ("healthy_means_two_machines", SPREAD, audit(5, machines=2), audit(5, machines=1)),
     ("healthy_means_two_machines", SPREAD, audit(2, machines=1), audit(5, machines=1)),
+    ("forks_are_merged", [*FORK, cut_off(publish(12))], get(31, listing()), get(31)),
+    ("forks_are_merged", [*FORK, cut_off(publish(12))], get(25), get(31)),
+    ("forks_are_merged", [*FORK, publish(12), cut_off(remove(14, removed=0))], get(31), get(31, listing())),
+    ("forks_are_merged", [*FORK, cut_off(publish(12)), publish(14, "t2")], get(31, listing("t2")), get(31, listing())),
+    ("forks_are_merged", [*FORK, *WIDE, cut_off(remove(12)), edit(14)], get(31), get(31, EDITED)),
+    ("forks_are_merged", [*FORK, cut_off(publish(12)), get(31, listing())], replacing(14), cut_off(replacing(14))),
+    ("forks_are_merged", [*FORK, *WIDE, cut_off(publish(12, "t2")), get(31, EDITED)], edit(14), cut_off(edit(14))),
+    ("removals_count_right", [*FORK, cut_off(publish(12))], unmatched_name(14), cut_off(unmatched_name(14))),
+    ("saved_is_known", [*FORK, *SAVED], get(12), get(31)),
+    ("saved_is_known", [*FORK, *SAVED], get(12), cut_off(get(12))),
+    ("saved_is_known", [*FORK, publish(12)], cut_off(get(14)), get(14)),
+    ("removed_is_gone", [*FORK, *SAVED, remove(12)], cut_off(get(25, listing())), get(25, listing())),
+    ("removed_is_gone", FORK, get(12), get(12, listing())),
+    (
+        "omitted_fields_are_kept",
+        [*FORK, RIGHTS, get(31, listing("t2"))],
+        with_rights(12, "t2", ""),
+        cut_off(with_rights(12, "t2", "")),
+    ),
+    (
+        "rebuilt_is_whole_or_partial",
+        [*FORK, *SAVED, get(12, listing())],
+        search(14, one_changed=True, failed=1),
+        search(14, one_changed=True),
+    ),
+    ("restores_undo_nothing", [*RESTORE, remove(7)], get(12), get(12, listing())),
+    ("restores_undo_nothing", [*RESTORE, publish(7, "t2")], get(12, listing("t2")), get(12, listing())),
+    ("backups_are_whole", [*SAVED, BACKUP, remove(7)], restored(get(9, listing())), restored(get(9))),
+    ("backups_are_whole", [*REMOVED, BACKUP], restored(get(9)), restored(get(9, listing()))),
+    ("backups_are_whole", [BACKUP, restored(get(9))], publish(4.5), publish(2)),
+    ("backups_are_whole", [*SAVED, BACKUP], restored(audit(9, copies=3)), restored(audit(9, copies=2))),
+    ("backups_are_whole", [*SAVED, BACKUP], restored(catalogue(9, "t1")), restored(catalogue(9))),
+    ("backups_are_whole", [*WIDE, edit(2), BACKUP], restored(get(9, EDITED)), restored(get(9, UNEDITED))),
+    (
+        "backups_are_whole",
+        [*SAVED, BACKUP],
+        restored(search(9, COPY, one_changed=True)),
+        restored(search(9, one_changed=True)),
+    ),
 ]
 
 
