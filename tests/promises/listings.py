@@ -11,8 +11,8 @@ to a removal by name writes nothing at all, but rules out the publishes that end
 An edit changes no title, and so is no write here. But one that overlaps a replacement may count as the later of the
 two, and its listing then stays.
 
-While a `recover` has forked the network, only a write that the reader's side must know overrides another. Afterwards all
-do, except that a removal by name or a replacement may have missed a publish that was hidden from it. Listings are
+While a `recover` has forked the network, only a write that the reader's side must know overrides another. Afterwards
+all do, except that a removal by name or a replacement may have missed a publish that was hidden from it. Listings are
 merged whole, so an edit from which a publish was hidden may bring back the title that it saw.
 """
 

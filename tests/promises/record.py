@@ -100,7 +100,7 @@ class Event:
     silence:     some peers were paused all this while, which was too short for them to lose a seat.
     wide:        the load has edits, keypoints and near twins.
     spread:      all this while, three machines or more were up, and every peer had said `healthy` since they were.
-    fork:        from the start of a `recover` without the live peers in `what`, until they had handed in what they held.
+    fork:        from the start of a `recover` without the live peers in `what`, until all was handed in.
     apart:       from the end of that `recover`, until the two sides could reach each other again.
     backup:      a backup was being taken.
     restore:     the last backup was being restored into the same network.
