@@ -58,3 +58,5 @@ That peer's disk is then shut out. No format changes. A new folder no longer cop
 `…OnceTheMissingPeersHaveTurnedUp` heals straight after the first writes, where it waited 40 s. The tester's `test_a_restart_does_not_revive_an_unfinished_recover` no longer reaches an invitation, so
 `test_a_restart_does_not_revive_an_invitation` was added. With the rule taken out I saw that miss 24 of 70 images, in one run. I saw simulator tests fail with each of the five mutations
 `invit…` of `tests/mutations/lineage.toml`. The new tests were not run on the former code, whose steps differ. The rule only withholds votes, and was not put into a Promela model.
+
+**Outcome.** Overruled copies are now [handed in](../hand-ins.md): their records are merged, and the rest is recomputed. `LateRecovery.*` replaces the expected failure, with the same faults on whole peers.

@@ -17,3 +17,5 @@ In both cases the command fails as unfinished.
 
 **Tests.** `Invitations.AreRenewedForAPeerThatRestartsWhileAnotherIsAwaited`, which I saw fail with the mutation `invitations-are-not-renewed`, and `Invitations.LastAnewWhenTheyAreRepeated`.
 On real peers, `test_restarts_during_recover.py` is the tester's, who saw it fail.
+
+**Outcome.** A peer that is shut out in either way now brings its records along with [`--rejoin`](../hand-ins.md).

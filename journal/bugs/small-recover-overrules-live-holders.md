@@ -1,4 +1,4 @@
-# A small `recover` erases what the missing peers have acknowledged since (open)
+# A small `recover` erased what the missing peers had acknowledged since
 
 **Found by** reading, while fixing [an unfinished recovery](restart-revives-an-unfinished-recover.md). A recovery of under half of the ring draws no root. If the missing peers return and work on before they hear of it,
 its epochs outrank theirs when they do, and they delete their copies.
@@ -15,3 +15,5 @@ The split went on from there, and deleted what had been published below the chec
 The old loss at least follows a command whose operator has accepted loss, and spares what is written where the recovery is known.
 
 **Tests.** `Invitations.WouldKeepASmallRecoveryThatFailedFromTakingEffectLater` is the expected failure. `test_overruled_holders.py` is the tester's script, which failed for it with the merging.
+
+**Outcome.** Overruled copies are now [handed in](../hand-ins.md): their records are merged, and the rest is recomputed. `LateRecovery.*` replaces the expected failure, with the same faults on whole peers.
