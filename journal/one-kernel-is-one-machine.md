@@ -21,7 +21,7 @@ The others were ruled out by argument, and not built.
 ends every run on that kernel, a write waits only for runs that its epoch names, and an epoch that readmits a peer takes its new label.
 So the labels that a write relies on are those of live runs. Only a rule that compared ended runs could be fooled, and the floor of two
 machines is set from runs that answer together. The same holds for labels that earlier releases stored: the upgrade restarts every
-peer, the ranges then show as confined, and the usual repair spreads them. `test_machines.py` has both cases.
+peer, the ranges then show as confined, and the usual repair spreads them. `test_hosts.py` has both cases.
 
 **A wrong guess.** I took the boot id for something that no container changes. LXC and systemd-nspawn mount a random one over it, and LXC
 is common on home servers. Any substitute would differ from the label of a peer on the host itself, and so count one machine as two. The

@@ -1,96 +1,128 @@
-"""Which peers count as one machine when nobody names it, and what a peer needs of its file system."""
+"""The trial in bench/machines: a whole one on loopback, and its meetings and figures alone."""
 
+import json
+import math
+import os
 import subprocess
-from contextlib import ExitStack
+import sys
+from concurrent.futures import ThreadPoolExecutor
 
-import numpy as np
 import pytest
-from internet import Internet, is_possible
+from machines import digests, meetings, repairs
+from machines.summary import Summary
+from test_cluster import free_ports
 
-from local_network import PROGRAM, wait_for
+from local_network import REPOSITORY, Network, mosaic
 
-pytestmark = pytest.mark.skipif(not is_possible(), reason="namespaces need root, with the right to make them")
-
-BOOT_ID = "/proc/sys/kernel/random/boot_id"
-
-
-def container(name, setup="true"):
-    """A command's prefix. Like most images, it has an empty machine id."""
-    script = f'hostname {name} && mount --bind /dev/null /etc/machine-id && {setup} && exec "$@"'
-    return ["unshare", "--mount", "--uts", "sh", "-c", script, "sh"]
+FOR_EVER_S = 600
 
 
-class HostAmongOthers:
-    """Four containers on this kernel, and two machines with names."""
+def test_three_machines_run_every_step_unattended(tmp_path):
+    base = free_ports(15)
+    (tmp_path / "hosts").write_text("".join(f"127.0.0.1:{base + 1 + 5 * i}  # machine {i}\n" for i in range(3)))
+    (tmp_path / "secret").write_text(os.urandom(16).hex())
+    mosaic("load", "seed", tmp_path / "seed", "--images", 12, "--split-at", 500)
+    files = "--hosts hosts --secret-file secret --seed-file seed"
+    load = "--peers 2 --images-each 2 --searches 40 --publishes 10 --churn 0 --healthy-share 0 --sample 2"
+    times = f"--floor-seconds 1 --idle-seconds 1 --rise-seconds 1 --main-seconds 2 --warm-up 0 --patience {FOR_EVER_S}"
 
-    def __init__(self, internet, folder):
-        self.servers, _ = internet.found(6)
-        self.containers = self.servers[2:]
-        self.pictures = [folder / f"{number}.npy" for number in range(4)]
-        for number, picture in enumerate(self.pictures):
-            np.save(picture, np.random.default_rng(number).integers(0, 120, (300, 128), np.uint8))
-        self.servers[0].ask("publish", *self.pictures)
+    def python(arguments):
+        paths = {"PYTHONPATH": f"{REPOSITORY}/scripts:{REPOSITORY}/bench"}
+        command = [sys.executable, "-m", *arguments.split()]
+        return subprocess.run(command, cwd=tmp_path, env=os.environ | paths, capture_output=True, text=True)
 
-    def restart_containers(self, setup="true"):
-        for server in self.containers:
-            server.peer.kill()
-            server.peer.wait()
-        for server in self.containers:
-            prefix = container(server.folder.name, setup)
-            server.peer = server.start(*prefix, PROGRAM, "peer", "--data", server.folder / "data", "--reset-options")
-        for server in self.containers:
-            server.wait_until_ready()
-        (label,) = {server.status()["machine"] for server in self.containers}
-        return label
+    with ThreadPoolExecutor() as pool:
+        ends = list(
+            pool.map(python, [f"machines --index {i} --dir m{i} --out out {files} {load} {times}" for i in range(3)])
+        )
+    assert [end.returncode for end in ends] == [0, 0, 0], ends
+    assert all("faulty from" in end.stdout for end in ends)
+    assert not any(peer.is_running() for i in range(3) for peer in Network(tmp_path / f"m{i}").peers)
 
-    def wait_until_spread(self):
-        def is_spread():
-            audits = [self.servers[0].mosaic("audit", picture).stdout for picture in self.pictures]
-            return all("4 peers" in audit and "3 machines" in audit for audit in audits)
-
-        wait_for(is_spread, "copies on all three machines")
-
-
-def test_containers_that_were_taken_for_machines_become_one_and_stay_one_through_a_reboot(tmp_path):
-    with ExitStack() as stack:
-        host = HostAmongOthers(Internet(stack, tmp_path), tmp_path)
-        label = host.restart_containers()
-        host.wait_until_spread()
-
-        another_boot = f"domainname second-boot && mount --bind /proc/sys/kernel/domainname {BOOT_ID}"
-        assert host.restart_containers(another_boot) != label
-        host.wait_until_spread()
+    parts = json.loads((tmp_path / "out/summary.json").read_text())["parts"]
+    names = ("floor", "idle", "quarter", "half", "whole", "searches", "calm", "faulty")
+    assert {name: part["machines"] for name, part in parts.items()} == dict.fromkeys(names, 3)
+    assert parts["idle"]["search_sent"] == parts["searches"]["publish_sent"] == 0
+    assert parts["calm"]["search_sent"] > 0 and parts["faulty"]["search_sent"] > 0
+    summary = (tmp_path / "out/summary.txt").read_text()
+    assert "0 were wrong, 0 given up: pass" in summary
+    assert python("machines.summary out").stdout == summary
 
 
-def test_a_container_with_a_boot_id_of_its_own_holds_copies_only_under_a_name(tmp_path):
-    with ExitStack() as stack:
-        server = Internet(stack, tmp_path).server()
-        data = server.folder / "data"
-        (tmp_path / "boot_id").write_text("69465f9e-0000-4940-9aff-d8a77c82055a\n")
-        program = [*container("lxc", f"mount --bind {tmp_path}/boot_id {BOOT_ID}"), PROGRAM]
-        assert server.start(*program, "init", "--data", data).wait() == 0
-        command = [*program, "peer", "--data", data]
-
-        assert server.start(*command).wait(timeout=20) == 1
-        assert "the same --machine NAME" in (server.folder / "log").read_text()
-        server.start(*command, "--machine", "attic")
-        wait_for(server.status, "the peer to listen")
-        assert server.status()["state"].startswith("founding")
+@pytest.fixture
+def chair_and_address(monkeypatch):
+    monkeypatch.setattr(meetings, "SHORT_WAIT_S", 0)
+    address = ("127.0.0.1", free_ports(1))
+    chair = meetings.Chair(address, "password", 3, FOR_EVER_S)
+    yield chair, address
+    chair.close()
 
 
-def test_keys_are_made_and_replaced_on_a_disk_without_hard_links(tmp_path):
-    (tmp_path / "fat.c").write_text("#include <errno.h>\nint link() { errno = EPERM; return -1; }\n")
-    subprocess.run(["clang-19", "-shared", "-fPIC", "-o", "fat.so", "fat.c"], cwd=tmp_path, check=True)
-    on_fat = ["env", f"LD_PRELOAD={tmp_path}/fat.so", PROGRAM]
-    with ExitStack() as stack:
-        server = Internet(stack, tmp_path).server()
-        server.ask("init", "--data", server.folder / "data")
-        peer = server.start(*on_fat, "peer", "--data", server.folder / "data")
-        wait_for(lambda: server.status() or peer.poll() is not None, "the peer to listen")
-        assert peer.poll() is None
+def test_a_lost_machine_is_not_awaited_again_and_a_late_one_still_gets_the_verdict(chair_and_address):
+    chair, address = chair_and_address
+    first, late = (meetings.Member(address, "password", machine, FOR_EVER_S) for machine in (1, 2))
 
-        key = server.folder / ".config/mosaic/publisher.key"
-        first = key.read_text()
-        (tmp_path / "other.key").write_text("ab" * 32)
-        assert server.start(*on_fat, "key", "import", "--force", tmp_path / "other.key").wait() == 0
-        assert key.with_suffix(f".key.{server.status()['publisher'][:16]}").read_text() == first
+    def total(reports):
+        return {"total": sum(report["count"] for report in reports.values())}
+
+    with ThreadPoolExecutor() as pool:
+        for name, may_be_lost in (("one", [2]), ("two", [])):
+            heard = pool.submit(first.meet, name, {"count": 10}, None)
+            assert chair.meet(name, {"count": 1}, total, may_be_lost) == heard.result() == {"total": 11}
+    assert late.meet("one", {"count": 100}, None) == {"total": 11}
+    assert chair.reports()["one"][2] == {"count": 100}
+
+
+def test_a_machine_with_another_secret_is_told_so(chair_and_address):
+    chair, address = chair_and_address
+    with pytest.raises(meetings.LostTouch, match="another secret"):
+        meetings.Member(address, "another", 1, FOR_EVER_S).meet("one", {}, None)
+    assert chair.reports() == {}
+
+
+def test_a_machine_gives_up_when_machine_0_is_gone():
+    with pytest.raises(meetings.LostTouch, match="has not answered"):
+        meetings.Member(("127.0.0.1", free_ports(1)), "password", 1, 0).meet("one", {}, None)
+
+
+def spell(parts, waits_ms, busy=0, publish_ms=100, wrong=0):
+    waits = {"search.complete": digests.histogram_of(waits_ms), "publish.complete": digests.histogram_of([publish_ms])}
+    part = {"seconds": 1, "counts": {"search.sent": len(waits_ms) + busy, "publish.sent": 1}, "waits": waits}
+    return {"parts": dict.fromkeys(parts, part), "share": 1, "tools_cpu_share": 0, "checks": {"wrong_answers": wrong}}
+
+
+def summary_of(step, *reports, faulted=()):
+    summary = Summary({"machines": len(reports), "faulted": faulted, "p99_target": 50, "healthy_share": 0.99})
+    summary.add(step, dict(enumerate(reports)))
+    return summary
+
+
+def test_percentiles_are_those_of_all_machines_requests():
+    whole = summary_of("whole", spell(["whole"], range(1, 901)), spell(["whole"], range(901, 1001))).parts["whole"]
+    assert (whole["search_p50"], whole["search_p99"]) == pytest.approx((500, 990), rel=0.006)
+    assert list(whole["own_p99_worst_machines"]) == [1, 0]
+
+
+@pytest.mark.parametrize(
+    ("trouble", "carried"),
+    [({}, True), ({"busy": 3}, False), ({"publish_ms": 11_000}, False), ({"wrong": 1}, False)],
+)
+def test_one_machines_trouble_can_end_the_rise(trouble, carried):
+    summary = summary_of("half", spell(["half"], [10] * 100), spell(["half"], [10] * 100, **trouble))
+    assert summary.was_carried("half") == carried
+    assert (summary.parts["half"]["search_strict_p99"] == math.inf) == ("busy" in trouble)
+
+
+def test_the_p99_may_double_under_faults_and_of_a_faulted_machine_only_wrong_answers_count():
+    halves = ["calm", "faulty"]
+    summary = summary_of("main", spell(halves, [70]), spell(halves, [900], wrong=2), faulted=[1])
+    rows = {line[:38].strip(): line[46:].split() for line in summary.text({}).splitlines()}
+    assert rows["p99 if only complete ones count"][1::2] == ["MISS", "pass"]
+    assert rows["wrong answers in the spell"] == ["2", "MISS", "2", "MISS"]
+
+
+def test_repair_lasts_until_the_level_of_churn_is_regained():
+    series = list(enumerate([0, 2, 1, 3, 1, 40, 60, 9, 2, 0], start=-3))
+    assert repairs.excursion(series) == {"calm": 2, "peak": 60, "from": 2, "to": 5}
+    assert repairs.excursion(series[:8])["to"] is None
+    assert repairs.excursion([(-1, 2), (0, 2)]) == {}
