@@ -53,8 +53,6 @@ def groups_for(also: list[str]) -> list[Group]:
         Stage("build", ["ninja", "-C", "build", "-j{jobs}"]),
         Stage("simulated", ["ctest", "--test-dir", "build", "-j{jobs}", "--output-junit", "{junit}"]),
     ]
-    if "lint" in also:
-        computing.append(Stage("lint", ["make", "lint", "JOBS={jobs}"]))
     groups = [Group(9, computing), Group(6, [pytest_stage("peers", 1, "", ["tests"])])]
     if "bugs" in also:
         groups.append(Group(5, [pytest_stage("prompt-bugs", 1, "needs_prompt_cores", ["tests/bugs"])]))
@@ -123,7 +121,10 @@ def main() -> int:
     also = parser.parse_args().also
     shutil.rmtree(RESULTS, ignore_errors=True)
     RESULTS.mkdir(parents=True)
-    failed = failed_stages(groups_for(also), sorted(os.sched_getaffinity(0)))
+    cores = sorted(os.sched_getaffinity(0))
+    failed = failed_stages(groups_for(also), cores)
+    if "lint" in also:
+        failed += failed_stages([Group(1, [Stage("lint", ["make", "lint", "JOBS={jobs}"])])], cores)
     return 0 if report(RESULTS, failed, needs_privileges="bugs" in also) else 1
 
 

@@ -17,7 +17,7 @@ def require(condition, what):
 
 
 def open_bug(name, *, sometimes=False):
-    """The bug of journal/bugs/NAME.md, which the README lists among its known issues."""
+    """The bug of journal/bugs/NAME.md, which docs/known-issues.md lists."""
     require((REPOSITORY / f"journal/bugs/{name}.md").exists(), f"the journal has no {name}")
     return pytest.mark.xfail(reason=name, raises=AssertionError, strict=not sometimes)
 
