@@ -85,10 +85,8 @@ class MergeFaults(WideFaults):
         self._observer.expect_recovery()
         self._observer.expect_one_network()
         self._observer.expect_health()
-        self._observer.expect(
-            "all that was set aside is handed in",
-            lambda: not any(any(peer.data.glob("set-aside-*")) for peer in self._network.peers),
-        )
+        left = [file.name for peer in self._network.peers for file in peer.data.glob("set-aside-*")]
+        self._recorder.mark("expectation", what=" ".join(["healthy means handed in", *left[:3]]), met=not left)
 
     def online_restore(self) -> None:
         """The load never stops. A holder dies during the first backup, and another during its restore."""

@@ -166,6 +166,11 @@ Health HealthWatch::judge(const dht::Status& status, const dht::CopyCounter::Cou
                "Ranges that a recovery rebuilt are being refilled from the images' records. Searches that need them "
                "are partial until that ends.");
   }
+  if (node_.has_copies_to_hand_in()) {
+    health.add(State::degraded,
+               "This peer is handing in what it held in another past. Keep it running: until then, answers may lack "
+               "those publishes and removals.");
+  }
   if (health.state != State::unavailable) {
     judge_answers(health);
   }
