@@ -20,3 +20,6 @@ as long as the backup. The older backup is restored last, so a removal that the 
 | an acknowledged title gave way to an older one | The other side later edited the rights, and listings are signed and merged whole | The manual says so. The rule allows only the title that the edit saw |
 | all peers said `healthy` for 8 s after `--rejoin`, with records still set aside | Nothing asked whether a hand-in was pending | The peer is `degraded` until then, and a fork ends for the check when the health says so |
 | 42 postings stayed for good | [An abandoned handover](bugs/abandoned-successors-keep-postings.md) | Open |
+
+**The checks can fail on real peers.** One run had a careless operator. Empty folders in place of `--rejoin` broke `forks_are_merged` in 117 of 149 cases, `--bring-back`
+broke `restores_undo_nothing` in 12 of 73, and leaving out the newer backup broke `backups_are_whole` in 523 of 2,309.

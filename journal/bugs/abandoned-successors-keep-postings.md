@@ -5,9 +5,10 @@ every image had been removed, four peers still stored 42 postings each.
 
 **Wrong guesses.** That a merge chose a new filing and left the old one's postings, or that a word in a rebuilt range refused handed-in tombstones. A dump of one store showed
 all 42 under a single word outside the rebuilt ranges, at versions of the first epoch. They were of 15 images, none of whose records had been lost.
+Seed 380202 left 395 under six words outside the rebuilt ranges. The fault publishes 120 images just before the cut, so a split is likely to be under way.
 
 **Cause.** Only a word's holders store its plan. If a recovery rebuilds the word without them in the middle of a handover, nothing leads to the successors any more, so no
-lookup, removal or sweep reaches what was copied there. The test below shows that. That the real run was this case is inferred from the dump: its logs name no unfinished plans.
+lookup, removal or sweep reaches what was copied there. The test below shows that. That the real runs were this case is inferred from the dumps: the logs name no unfinished plans.
 
 **Cost.** At most the list's length, for each handover that was under way in a lost range.
 
