@@ -57,6 +57,9 @@ Peer* Cluster::peer_at(Address address) {
 }
 
 size_t Cluster::machine_of(size_t peer) const {
+  if (on_own_machines_.contains(peer)) {
+    return peer;
+  }
   if (peer < options_.uneven_machines.size()) {
     return options_.uneven_machines[peer];
   }
@@ -92,6 +95,21 @@ Peer& Cluster::join() {
   Peer& peer = add_peer();
   start(peer);
   return peer;
+}
+
+void Cluster::make_up_two_machines() {
+  std::set<size_t> ever;
+  std::set<size_t> left;
+  for (const Peer& peer : peers_) {
+    ever.insert(machine_of(peer.number));
+    if (!peer.gone) {
+      left.insert(machine_of(peer.number));
+    }
+  }
+  if (ever.size() >= dht::kMachinesToSpareOne && left.size() == 1) {
+    on_own_machines_.insert(peers_.size());
+    join();
+  }
 }
 
 Peer& Cluster::add_outsider() {

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "dht/placement/shape.h"
@@ -73,6 +74,8 @@ class Cluster {
   void set_links(simulated::Link link);
 
   Peer& join();
+  // Where three or more machines have come down to one, writes wait for another. This adds it, as the health advises.
+  void make_up_two_machines();
   void start(Peer& peer) { start(peer, 0); }
   // Starts it again as `--rejoin` does, with an invite that names these. False unless it has given up its past.
   bool rejoin(Peer& peer, const std::vector<Address>& invite);
@@ -111,6 +114,8 @@ class Cluster {
   simulated::World& world_;
   ClusterOptions options_;
   std::deque<Peer> peers_;
+  // The numbers of the peers that have a machine to themselves, whatever the options say.
+  std::set<size_t> on_own_machines_;
 };
 
 }  // namespace mosaic::simulator

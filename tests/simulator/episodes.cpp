@@ -86,6 +86,7 @@ void Episodes::play_one() {
   simulation_.faults.add(kind.fault);
   simulation_.checker.set_calm(false);
   (this->*kind.play)();
+  cluster_.make_up_two_machines();
   simulation_.require_full_recovery();
   simulation_.checker.set_calm(true);
 }
@@ -213,6 +214,7 @@ void Episodes::lone_recover() {
   {
     const Load load(simulation_, wide_);
     cluster_.kill_for_good(absent);
+    cluster_.make_up_two_machines();
     simulation_.run_for(10s);
   }
   simulation_.require_settling();

@@ -498,6 +498,7 @@ void Storm::clear() {
       peer->node->store().scan({}, {}, dht::Range{}.last(), [](const dht::Entry&) { return true; });
     }
   }
+  cluster_.make_up_two_machines();
 }
 
 }  // namespace mosaic::simulator
