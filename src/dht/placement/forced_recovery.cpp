@@ -198,8 +198,13 @@ void ForcedRecovery::rebuild(const Config& config, const Muster::Findings& findi
   const Epoch least = std::max(config.epoch + kEpochLeap, first_epoch_of(next_era));
   // Random, so that two operators do not give one epoch two meanings.
   const Epoch epoch = least + static_cast<Epoch>(context_.runtime.random.below(kEpochLeap));
+  Config next = rebuilt_from(config.range, survivors, epoch, context_.runtime.random());
+  // An operator who recovers on one machine has chosen to go on there.
+  if (distinct(findings.present, &PeerInfo::machine) > 1) {
+    next.steady_peers = config.steady_peers;
+  }
   wire::Configs rebuilt;
-  *rebuilt.add_configs() = to_wire(rebuilt_from(config.range, survivors, epoch, context_.runtime.random()));
+  *rebuilt.add_configs() = to_wire(next);
   replicas_.announce(rebuilt, survivors);
 }
 

@@ -1,4 +1,6 @@
 // The floor of two machines: what sets it, what it refuses, and what lifts it.
+#include <ranges>
+
 #include "tests/dht/replication/machines.h"
 
 namespace mosaic::dht::testing {
@@ -80,6 +82,32 @@ TEST_F(Floor, OutlastsARestartOfAllThatAreLeft) {
   network.settle();
   EXPECT_EQ(writes_saved(network), 0);
   network.add_on("D");
+  EXPECT_EQ(writes_saved(network), kRanges);
+}
+
+// After a power cut, from which one peer of the large machine does not return, nor do these machines.
+void recover_without(TestNetwork& network, std::string_view letters) {
+  std::ranges::for_each(network.peers, &TestPeer::kill);
+  for (TestPeer& peer : network.peers | std::views::drop(1)) {
+    if (std::ranges::count(machines(letters), peer.options.machine) == 0) {
+      peer.start();
+    }
+  }
+  network.world.run_for(20s);
+  EXPECT_FALSE(network.world.run(network.peers[1].dht().force_recovery()).rebuilt.empty());
+  network.world.run_for(30s);
+}
+
+TEST_F(Floor, OutlastsARecoveryOnTwoMachines) {
+  recover_without(network, "C");
+  EXPECT_EQ(writes_saved(network), kRanges);
+  expect_all_stored_outside(network, "A");
+  switch_off(network, "B");
+  EXPECT_EQ(writes_saved(network), 0);
+}
+
+TEST_F(Floor, EndsWithARecoveryOnOneMachine) {
+  recover_without(network, "BC");
   EXPECT_EQ(writes_saved(network), kRanges);
 }
 
