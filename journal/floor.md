@@ -46,6 +46,21 @@ That needs no look at the whole network either. Votes go to as many machines as 
 As a private setting of each first holder, the option would have to be on every peer, and stay there. Holders would also disagree on whether their range is stalled. So it travels in the reply to a survey,
 and the next epoch has no list. One restart is enough among seven peers, and the option is not remembered, so it cannot be left behind in a folder.
 
+A tester, a model, followed that advice on real peers, and it failed in two ways.
+
+- With 20 peers on the last machine, the lifting took six restarts. After the first, the restarted peer's own ranges were free, so its health dropped the advice and blamed the connection
+  to 19 others. A peer on a last machine now asks a stalled one why it is stalled. A flag in the directory would save that call, but take the last bit of a peer's row.
+- With 3, 1 and 1 peers, the advice came while the two dead peers still had votes. The restart left two votes of five, and writes had not returned 70 s later.
+  The advice now waits until the ranges can outlast a restart, which they can once the dead have lost their votes.
+
+## Recoveries and upgrades
+
+At first every rebuilt range began without a floor. So a power cut that ended one machine of three also ended the floor, through its `recover`, and the large machine then saved writes alone when it was cut off.
+Always keeping it would leave a lone survivor's repair waiting for a machine that its operator has just given up. It is now kept if two machines answer the recovery.
+
+A network that is upgraded while one of its three machines is off has no floor until that returns. Its old configurations could set one, but their labels count each container as a machine,
+so four containers on one host would save no write after the upgrade.
+
 ## What it costs
 
 - With 5, 1 and 1 peers, losing both small machines stops publishes and removals until one returns. Searches go on.

@@ -54,6 +54,10 @@ struct Context {
     return config.takes_writes() &&
            (!needs_two_machines(config) || std::ranges::any_of(config.members, holds_elsewhere));
   }
+  // Whether only its floor stops the range's writes, and no other machine is up.
+  bool is_left_on_one_machine(const Config& config) const {
+    return directory.peers().machine_count() == 1 && config.takes_writes() && !can_save_writes(config);
+  }
   // Whether the member is still filling, and the range would save no write without it for want of a second machine.
   bool fills_as_last_elsewhere(const Config& config, const Member& member) const {
     const auto holds_elsewhere = [&](const Member& other) {

@@ -8,7 +8,7 @@ struct Makeup {
   bool is_of_three = false;
   // See Config::needs_two_machines.
   bool needs_two_machines = false;
-  // A range saves no write for that reason.
+  // A range saves no write for that reason, and all have the votes to outlast the restart that would lift it.
   bool lacks_second_machine = false;
 
   bool operator==(const Makeup&) const = default;

@@ -107,6 +107,7 @@ void Cluster::make_up_two_machines() {
     }
   }
   if (ever.size() >= dht::kMachinesToSpareOne && left.size() == 1) {
+    note("one machine is left, so another is added");
     on_own_machines_.insert(peers_.size());
     join();
   }

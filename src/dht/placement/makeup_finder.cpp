@@ -16,6 +16,15 @@ bool is_of_three(const Config& config, const PeerTable& peers) {
   return staying_voters <= kMinCopies && !config.unanimous;
 }
 
+// While a voter is missing, a new run's vote does not make up a majority.
+bool outlasts_a_restart(const Config& config, const PeerTable& peers) {
+  const size_t running = std::ranges::count_if(config.members, [&](const Member& member) {
+    const PeerRow* row = peers.find(member.peer.id);
+    return member.votes && row != nullptr && row->alive() && row->info == member.peer;
+  });
+  return running == config.voter_count() || running > config.majority();
+}
+
 wire::Makeup to_wire(const Makeup& makeup) {
   wire::Makeup out;
   out.set_is_of_three(makeup.is_of_three);
@@ -35,37 +44,60 @@ MakeupFinder::MakeupFinder(Context& context, const Replicas& replicas) : context
 }
 
 std::optional<Makeup> MakeupFinder::makeup() const {
-  const std::optional<Makeup> own = of_own_ranges();
+  std::optional<Makeup> own = of_own_ranges();
+  if (own && heard_) {
+    own->lacks_second_machine |= heard_->lacks_second_machine;
+  }
   return own ? own : heard_;
 }
 
 std::optional<Makeup> MakeupFinder::of_own_ranges() const {
   std::optional<Makeup> found;
+  bool may_restart = true;
   for (const Replica& replica : replicas_.all() | std::views::values) {
     const Config& config = replica.config();
     if (!replica.outdated() && config.seat_of(context_.self)) {
       found = found.value_or(Makeup{.is_of_three = true});
       found->is_of_three = found->is_of_three && is_of_three(config, context_.directory.peers());
       found->needs_two_machines |= config.needs_two_machines();
-      found->lacks_second_machine |= config.takes_writes() && !context_.can_save_writes(config);
+      found->lacks_second_machine |= context_.is_left_on_one_machine(config);
+      may_restart &= outlasts_a_restart(config, context_.directory.peers());
     }
+  }
+  if (found) {
+    found->lacks_second_machine &= may_restart;
   }
   return found;
 }
 
 void MakeupFinder::tick() {
-  const Directory& directory = context_.directory;
-  if (directory.peer_count() >= kHolders && directory.peers().machine_count() >= kMachinesToSpareOne) {
+  if (const std::optional<PeerInfo> holder = whom_to_ask(); !holder) {
     heard_.reset();
-    return;
+  } else if (asking_.size() == 0) {
+    asking_.spawn(ask(holder->contact()));
   }
-  if (asking_.size() > 0 || of_own_ranges()) {
-    return;
+}
+
+std::optional<PeerInfo> MakeupFinder::whom_to_ask() const {
+  const PeerTable& peers = context_.directory.peers();
+  if (peers.count() >= kHolders && peers.machine_count() >= kMachinesToSpareOne) {
+    return std::nullopt;
   }
   Random& random = context_.runtime.random;
-  if (const std::optional<Route> route = directory.route(Key{random()}); route && !route->holders.empty()) {
-    asking_.spawn(ask(route->holders[random.below(route->holders.size())].contact()));
+  std::vector<PeerInfo> holders;
+  // The floor is lifted range by range, and only the stalled peers know of those that still have it.
+  if (peers.machine_count() == 1) {
+    peers.rows().ascend({}, [&](const PeerRow& row) {
+      if (row.alive() && row.condition.stalled) {
+        holders.push_back(row.info);
+      }
+      return true;
+    });
   }
+  if (holders.empty() && !of_own_ranges()) {
+    holders = context_.directory.route(Key{random()}).value_or(Route{}).holders;
+  }
+  return holders.empty() ? std::nullopt : std::optional(holders[random.below(holders.size())]);
 }
 
 Task<> MakeupFinder::ask(transport::Contact holder) {

@@ -8,7 +8,7 @@
 namespace mosaic::dht {
 
 // Reads the network's makeup from this peer's ranges. A peer that has a part in none, as a client, asks a holder, but
-// only while the network is so small that the answer matters.
+// only while the network is so small that the answer matters. On a last machine, any peer asks one that is stalled.
 class MakeupFinder {
  public:
   MakeupFinder(Context& context, const Replicas& replicas);
@@ -19,6 +19,7 @@ class MakeupFinder {
 
  private:
   std::optional<Makeup> of_own_ranges() const;
+  std::optional<PeerInfo> whom_to_ask() const;
   Task<> ask(transport::Contact holder);
 
   Context& context_;

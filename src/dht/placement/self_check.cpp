@@ -42,8 +42,10 @@ void SelfCheck::tick() {
     tasks_.spawn(look_into(choose_suspects()));
   }
   // A partition stalls thousands of a large network's peers, whose news would add to the flood when it heals. So
-  // there only those tell that are on its large side.
-  const bool is_news = !context_.has_teams() || now < context_.reaches_most_until;
+  // there only those tell that are on its large side, as a last machine is.
+  const auto is_left_alone = [this](const Replica& one) { return context_.is_left_on_one_machine(one.config()); };
+  const bool is_news =
+      !context_.has_teams() || now < context_.reaches_most_until || std::ranges::any_of(replicas, is_left_alone);
   context_.directory.declare(
       {.slow = now < slow_until_, .full = now < full_until_, .stalled = is_stalled() && is_news});
 }

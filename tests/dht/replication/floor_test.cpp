@@ -201,6 +201,36 @@ TEST_F(Floor, OneOfTheLastTwoStaysIfTheyLeaveTogether) {
   expect_all_stored_outside(network, "A");
 }
 
+bool advises_one_machine(const TestPeer* peer) {
+  return peer->dht().status().makeup.value_or(Makeup{}).lacks_second_machine;
+}
+
+TEST(LiftingTheFloor, EveryPeerAdvisesItUntilTheLastRangeSavesWrites) {
+  TestNetwork network(machines(std::string(20, 'A') + "BC"));
+  switch_off(network, "BC");
+  const std::vector<TestPeer*> left = network.live();
+  size_t restarts = 0;
+  while (std::ranges::all_of(left, advises_one_machine)) {
+    allow_one_machine_at(*left.at(restarts++));
+    network.world.run_for(10s);
+  }
+  EXPECT_GT(restarts, 1);
+  EXPECT_TRUE(std::ranges::none_of(left, advises_one_machine));
+  EXPECT_EQ(writes_saved(network), kRanges);
+}
+
+TEST(LiftingTheFloor, IsNotAdvisedWhileTheRestartWouldCostTheQuorum) {
+  for (const std::string_view letters : {"AAABC", "AAAABC", "AAAABBC"}) {
+    SCOPED_TRACE(letters);
+    TestNetwork network(machines(letters));
+    std::ranges::for_each(network.peers | std::views::drop(letters.find('B')), &TestPeer::kill);
+    ASSERT_TRUE(network.world.run_until([&] { return advises_one_machine(&network.peers[1]); }, 90s));
+    allow_one_machine_at(network.peers[1]);
+    network.world.run_for(20s);
+    EXPECT_EQ(writes_saved(network), kRanges);
+  }
+}
+
 TEST(SettingTheFloor, AThirdMachineThatJoinsDoesSoUnlessItIsPartTime) {
   for (const bool is_part_time : {false, true}) {
     TestNetwork network(machines("AAAAAAAAB"));
