@@ -23,3 +23,5 @@ as long as the backup. The older backup is restored last, so a removal that the 
 
 **The checks can fail on real peers.** One run had a careless operator. Empty folders in place of `--rejoin` broke `forks_are_merged` in 117 of 149 cases, `--bring-back`
 broke `restores_undo_nothing` in 12 of 73, and leaving out the newer backup broke `backups_are_whole` in 523 of 2,309.
+The release before hand-ins fails eleven checks in one fork of 16 peers. `rebuilt_is_whole_or_partial` is not among them, and has failed only on made-up records.
+It is weak, since an image is found through any of its words.

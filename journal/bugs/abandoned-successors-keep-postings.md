@@ -6,6 +6,7 @@ every image had been removed, four peers still stored 42 postings each.
 **Wrong guesses.** That a merge chose a new filing and left the old one's postings, or that a word in a rebuilt range refused handed-in tombstones. A dump of one store showed
 all 42 under a single word outside the rebuilt ranges, at versions of the first epoch. They were of 15 images, none of whose records had been lost.
 Seed 380202 left 395 under six words outside the rebuilt ranges. The fault publishes 120 images just before the cut, so a split is likely to be under way.
+On 32 peers, seed 380301 left 482 under seven words. It also left one each under two more, which were not traced, and may have another cause.
 
 **Cause.** Only a word's holders store its plan. If a recovery rebuilds the word without them in the middle of a handover, nothing leads to the successors any more, so no
 lookup, removal or sweep reaches what was copied there. The test below shows that. That the real runs were this case is inferred from the dumps: the logs name no unfinished plans.
