@@ -43,8 +43,9 @@ def test_a_short_row_may_name_a_picture_without_an_ending(site):
         ("1.jpg,A\n2.jgp,B,,CC0", ["C"]),
         ("1.jpg,A,,\n,No picture,,CC0", ["A", "C"]),
         ("1.jpg,A,,\nBox 2,,,", ["A", "C"]),
+        ("1.jpg,A,,\nmissing.pdf,B,,CC0", ["A", "C"]),
     ],
-    ids=["mistyped after a short row", "empty", "subheading"],
+    ids=["mistyped after a short row", "empty", "subheading", "missing document"],
 )
 def test_a_row_without_a_file_stops_only_the_row_that_it_may_belong_to(site, rows, titles):
     peer, *_ = site.found(3)

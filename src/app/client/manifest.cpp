@@ -18,6 +18,7 @@
 #include "app/client/output.h"
 #include "app/client/text_encoding.h"
 #include "app/http/text.h"
+#include "vision/unread_formats.h"
 
 namespace mosaic::app::client {
 namespace {
@@ -164,7 +165,8 @@ void require_no_surplus_cells(std::span<const CsvRow> table) {
 std::vector<size_t> lines_it_may_belong_to(std::span<const CsvRow> table, size_t index, size_t file_position) {
   const std::vector<std::string>& cells = table[index].cells;
   const size_t width = table.front().cells.size();
-  if (file_position < cells.size() && has_image_ending(cells[file_position])) {
+  const fs::path file = file_position < cells.size() ? cells[file_position] : "";
+  if (has_image_ending(file) || vision::is_ending_of_unread_format(lower_case(file.extension().string()))) {
     return {};
   }
   // As a spreadsheet writes a note, or an object that has no picture.
