@@ -11,8 +11,14 @@
 | 710400 | 100 peers, takes up to 2.5 s to sync | It still led the ranges that were looked at. |
 
 **Likely cause.** Seven voters are chosen whatever their machines, so the large one has four. Every lease and every epoch then needs an answer from it.
-The release chooses voters in the same way. It passed 161 of these seeds, which is too few to tell its rate from this one, and it draws other faults for them.
-So a part of the [floor](../floor.md), which makes each configuration larger, is not ruled out.
+It can also decide alone: in `--seed 720005 --uneven --peers 5`, the three small machines ended up suspended.
+
+**It is older than the [floor](../floor.md),** since 96fc6b6 fails that seed at the same check. These counts are too small to tell whether it has become more common.
+
+| seeds | 96fc6b6 | with the floor |
+| --- | --- | --- |
+| from 710001 | 0 of 161 | 3 of 400 |
+| from 720001, with `--peers 5` | 1 of 189 | 3 of 151, of which 720117 and 720126 were not traced |
 
 **No fix was tried.** Five voters, two of them on the large machine, would let the three decide alone. But a range would then outlive only two deaths instead of three.
 
