@@ -16,8 +16,21 @@ The answer says that there are more, and pages give them all.
 
 **The holder's work** would now grow with the crowd, at every search. So it stops reading after 96 KiB of live listings, finds the seniors from the names and versions in memory, and reads one listing of each. A write reads its own publisher's too.
 
+## Keeping one's place
+
+Seniority first went by the listings' versions alone. On four real peers, 20 keys with the longest texts crowded a picture. Its owner left the search's answer with its next edit, and stayed out.
+A rename did the same. So did a second name whose tag sorted first, since the answer was sorted again by the listing shown.
+
+| option | verdict |
+| --- | --- |
+| Read every listing's `origin` | Each search would read the whole crowd from the disk, and a rename would still lose the place. |
+| A mark for every publisher | One more name in memory for each of 400 million images, nearly all with one publisher. |
+| A mark for each newcomer | A key that first leaves a tombstone would not look new. |
+| A mark when a publisher writes again beside others | **Chosen.** It costs one round trip without a sync, once. A lone publisher needs none, since any other comes later still. |
+
 ## What remains
 
-- Seniority goes by an entry's version, which is all that memory has. An owner who edits its only listing after a crowd of keys has come moves behind it, into the pages.
+- An owner who comes after 16 keys with the longest texts is only in the pages. Nothing tells it from a seventeenth.
+- A backup carries no seniority, so a new network orders publishers as the restore reaches them. Stamps would not do: each publisher signs its own.
 - A pass over the names in memory, and the ended listings that a read meets, still grow with the crowd. Backups, merges and repairs read a record whole.
 - A member can still fill disks, as it can by publishing images. Only blocking or expelling would end that.

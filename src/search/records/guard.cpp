@@ -166,6 +166,27 @@ std::optional<Objection> object_to_filing(storage::DiskStore& store, const dht::
   return std::nullopt;
 }
 
+// Edits and renames raise the versions by which a crowded image chooses whom to show. A lone publisher needs no mark,
+// since any other will come later still.
+std::optional<Objection> object_to_lost_seniority(const Arrival& probe) {
+  const layout::Tag publisher = probe.slot.publisher;
+  const ImageId id = probe.record.id;
+  dht::Version since = dht::Version::final;
+  bool has_others = false;
+  for (const StoredListing& listing : probe.record.listings) {
+    has_others |= listing.slot.publisher != publisher;
+    if (listing.live && listing.slot.publisher == publisher) {
+      since = std::min(since, listing.origin);
+    }
+  }
+  const bool is_marked =
+      probe.statement.origin() != 0 || probe.store.version_of(id.key, layout::seniority_name(id, publisher));
+  if (is_marked || !has_others || since == dht::Version::final) {
+    return std::nullopt;
+  }
+  return Objection{.kind = Objection::Kind::loses_seniority, .listing = {.origin = since}};
+}
+
 std::optional<Objection> object_to_probe(storage::DiskStore& store, const dht::Entry& entry) {
   const std::optional<layout::ParsedName> name = layout::parse_name(entry);
   if (!name || !name->name) {
@@ -179,8 +200,12 @@ std::optional<Objection> object_to_probe(storage::DiskStore& store, const dht::E
   if (dht::Version{arrival.statement.amends()} != (stored != nullptr ? stored->version : dht::Version::none)) {
     return hand_over(store, arrival.record, stored);
   }
-  const std::optional<Objection> objection = object_to_shared_key(arrival);
-  return objection ? objection : object_to_size(arrival);
+  for (const auto check : {object_to_shared_key, object_to_size}) {
+    if (std::optional<Objection> objection = check(arrival)) {
+      return objection;
+    }
+  }
+  return object_to_lost_seniority(arrival);
 }
 
 // Holders may get writes in any order, so only the first can tell that the seal's writer has missed none.

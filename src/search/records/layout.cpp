@@ -43,6 +43,10 @@ std::string tombstone_name(ImageId id, Tag publisher) {
   return part_name(kListingKind, id).append(bytes_of(publisher));
 }
 
+std::string seniority_name(ImageId id, Tag publisher) {
+  return part_name(kSeniorityKind, id).append(bytes_of(publisher));
+}
+
 std::optional<ParsedName> parse_name(const dht::Entry& entry) {
   ByteReader reader(entry.name);
   reader.take(1);

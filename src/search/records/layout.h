@@ -16,6 +16,7 @@ inline constexpr char kFilingKind = 'a';
 inline constexpr char kBodyKind = 'b';
 inline constexpr char kCatalogueKind = 'c';
 inline constexpr char kDoneKind = 'd';
+inline constexpr char kSeniorityKind = 'e';
 inline constexpr char kFenceKind = 'f';
 inline constexpr char kIntentKind = 'i';
 inline constexpr char kListingKind = 'l';
@@ -52,13 +53,15 @@ std::string part_name(char kind, ImageId id);
 std::string slot_name(char kind, ImageId id, Slot slot);
 // It sorts just before the listings that it covers.
 std::string tombstone_name(ImageId id, Tag publisher);
+// Of the empty entry whose version says since when the publisher lists the image, once its listings no longer do.
+std::string seniority_name(ImageId id, Tag publisher);
 
 struct ParsedName {
   ImageId id;
   std::optional<Tag> publisher;
   std::optional<Tag> name;
 };
-// Reads any of the three.
+// Reads any of those.
 std::optional<ParsedName> parse_name(const dht::Entry& entry);
 
 // Bars a slot's listings below its version that have yet to arrive. `read` is the version of the live listing that its

@@ -16,6 +16,7 @@ Task<Outcome<dht::Version>> ListingWriter::announce(PublishJob* job) {
     wire::Statement outline;
     outline.set_label(layout::encode_label(job->label()));
     outline.set_amends(static_cast<uint64_t>(job->stored.version));
+    outline.set_origin(static_cast<uint64_t>(job->seniority));
     dht::Batch probe;
     probe.add({image.key, layout::slot_name(layout::kProbeKind, image, slot), {}, outline.SerializeAsString()});
     result = co_await dht_.take_version_unless_refused(std::move(probe), job->limit.deadline);
@@ -103,11 +104,14 @@ dht::Batch ListingWriter::sign(PublishJob& job, dht::Version version) const {
   add_listing(statements, key_, job.record, version, listing);
 
   job.catalogue_entry = {};
-  add_to_catalogue(job.catalogue_entry, layout::Slot::of(key_.id(), job.edit.name),
-                   *(job.ended_by.empty() ? statements : job.ended_by).begin());
+  const auto slot = layout::Slot::of(key_.id(), job.edit.name);
+  add_to_catalogue(job.catalogue_entry, slot, *(job.ended_by.empty() ? statements : job.ended_by).begin());
   dht::Batch batch;
   if (!renews) {
     job.record.add_to(batch, version);
+  }
+  if (job.seniority != dht::Version::none) {
+    batch.add({job.record.id.key, layout::seniority_name(job.record.id, slot.publisher), job.seniority, {}});
   }
   batch.add(statements);
   // The catalogue is about to rely on it, and so far only the first holder may have it.

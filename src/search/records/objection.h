@@ -37,6 +37,8 @@ struct Objection {
     unread = 'u',
     // A statement with a lower version outranks this one. Sign it with a later stamp.
     stamp_too_low = 'p',
+    // The write would cost its publisher its place among the image's others. Send its seniority along.
+    loses_seniority = 'y',
     // The image's postings are filed already, and nobody would find those left behind. Send that filing.
     filing_stays = 'a',
     // The image keeps its geometry. Send that, with a new version.
@@ -60,7 +62,7 @@ struct Objection {
   // With `geometry_stays`.
   layout::Geometry geometry;
   // With `listing_differs` the live listing, and with `unread` one that owes tombstones. Its version is none if there
-  // is none.
+  // is none. With `loses_seniority` it has only the origin of the publisher's oldest.
   OwnListing listing;
   KeptThumbnail thumbnail;
   // The next try must have a later one.

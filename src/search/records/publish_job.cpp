@@ -129,6 +129,9 @@ std::optional<Failure> PublishJob::meet(Objection objection) {
         return just_removed();
       }
       return std::nullopt;
+    case Objection::Kind::loses_seniority:
+      seniority = objection.listing.origin;
+      return std::nullopt;
     case Objection::Kind::filing_stays:
       record.filing = std::move(objection.filing);
       return std::nullopt;

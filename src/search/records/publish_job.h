@@ -30,6 +30,8 @@ struct PublishJob {
   // The live listing of this image and name, as far as it is known.
   OwnListing stored;
   KeptThumbnail stored_thumbnail;
+  // Since when its publisher lists the image, if the first holder wants that marked.
+  dht::Version seniority = dht::Version::none;
   // Of its latest try, or the one that the next must pass.
   Stamp stamp = Stamp::none;
   bool ranges_tried = false;

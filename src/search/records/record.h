@@ -200,7 +200,7 @@ struct Body {
 // Unless `live`, only `cleaned_at` and `own` mean anything.
 struct Record {
   ImageId id;
-  // Of a crowded image: one of each publisher that fits, beginning with those whose listings have stood longest.
+  // Of a crowded image: one of each publisher that fits, beginning with the earliest publishers.
   std::vector<Listing> listings;
   bool has_more_listings = false;
   // With that, if a page was asked for: pass it as `after` for the next.

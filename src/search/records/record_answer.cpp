@@ -32,6 +32,11 @@ Shown as_many_as_fit(Shown listings) {
   return listings;
 }
 
+// A sample is in that order already, and need not have a publisher's oldest listing.
+bool is_senior(const StoredRecord& record, const StoredListing& one, const StoredListing& other) {
+  return !record.is_sample && one.origin < other.origin;
+}
+
 // Of a crowded image it shows the asker's own, and one of each other publisher, so that none can push out an earlier.
 Shown choose_listings(const StoredRecord& record, const wire::RecordQuestion& question) {
   Shown live;
@@ -43,9 +48,10 @@ Shown choose_listings(const StoredRecord& record, const wire::RecordQuestion& qu
   if (Shown first = as_many_as_fit(live); first.size() == live.size() || question.has_after()) {
     return first;
   }
-  std::ranges::sort(live, {}, [&](const StoredListing* listing) {
+  std::ranges::stable_sort(live, [&](const auto* one, const auto* other) { return is_senior(record, *one, *other); });
+  std::ranges::stable_sort(live, {}, [&](const StoredListing* listing) {
     const bool own = is_own(*listing, question);
-    return std::tuple(!own, !(own && is_named(*listing, question)), listing->origin);
+    return std::pair(!own, !(own && is_named(*listing, question)));
   });
   std::set<layout::Tag> publishers;
   std::erase_if(live, [&](const StoredListing* listing) {
@@ -107,7 +113,7 @@ void describe_own(storage::DiskStore& store, const StoredRecord& record, const S
 std::string find_thumbnail(storage::DiskStore& store, const StoredRecord& record,
                            const wire::RecordQuestion& question) {
   std::vector<StoredListing> listings = record.listings;
-  std::ranges::sort(listings, {}, &StoredListing::origin);
+  std::ranges::stable_sort(listings, [&](const auto& one, const auto& other) { return is_senior(record, one, other); });
   for (const StoredListing& listing : listings) {
     if (listing.live && (!question.has_publisher() || is_own(listing, question)) &&
         (!question.has_name() || is_named(listing, question))) {

@@ -137,7 +137,8 @@ std::vector<layout::Tag> publishers_by_seniority(storage::DiskStore& store, Imag
   std::vector<std::pair<dht::Version, layout::Tag>> oldest;
   for_each_slot(store, id, [&](layout::Slot slot, dht::Version version) {
     if (oldest.empty() || oldest.back().second != slot.publisher) {
-      oldest.emplace_back(version, slot.publisher);
+      const std::optional<dht::Version> marked = store.version_of(id.key, layout::seniority_name(id, slot.publisher));
+      oldest.emplace_back(marked.value_or(version), slot.publisher);
     }
     oldest.back().first = std::min(oldest.back().first, version);
   });

@@ -81,7 +81,7 @@ struct StoredRecord {
   // Nothing bounds the number of an image's publishers, and so the cost of this.
   static StoredRecord read(storage::DiskStore& store, ImageId id);
   // The same, unless the image is crowded. It then has all listings of these publishers, and one live listing each of
-  // as many others as an answer holds.
+  // as many others as an answer holds, by seniority.
   static StoredRecord read_for(storage::DiskStore& store, ImageId id, const std::set<layout::Tag>& publishers);
   // The same, for the publishers that may have unsettled listings.
   static StoredRecord read_unsettled(storage::DiskStore& store, ImageId id);

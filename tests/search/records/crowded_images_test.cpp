@@ -67,6 +67,33 @@ TEST_F(CrowdedImages, NoCrowdPushesAnEarlierPublisherOutOfAnswers) {
   EXPECT_LT(StoredRecord::read_for(network.node(network.holders_of(id)[0]).store(), id, {}).listings.size(), kKeys / 2);
 }
 
+TEST_F(CrowdedImages, NorDoesThatLoseItsPlaceByAnEdit) {
+  ASSERT_TRUE(network.publish(kOurs, image, {.name = "mine"}));
+  ASSERT_NO_FATAL_FAILURE(crowd());
+  ASSERT_TRUE(world.run(ours().amend(id, {.name = "mine", .title = advert}, soon())));
+  EXPECT_EQ(ours_among(network.read(id)), 1);
+}
+
+TEST_F(CrowdedImages, NorByARename) {
+  ASSERT_TRUE(network.publish(kOurs, image, {.name = "0"}));
+  ASSERT_NO_FATAL_FAILURE(crowd());
+  for (int name = 1; name < 6; ++name) {
+    ASSERT_TRUE(network.publish(kOurs, image, {.name = std::to_string(name)}));
+    EXPECT_EQ(ours_among(network.read(id)), 1) << name;
+    ASSERT_TRUE(network.remove(kOurs, id, std::to_string(name - 1)));
+    EXPECT_EQ(ours_among(network.read(id)), 1) << name;
+  }
+}
+
+TEST_F(CrowdedImages, ALonePublisherPaysNothingForItsPlace) {
+  for (const std::string name : {"a", "a", "b"}) {
+    ASSERT_TRUE(network.publish(kOurs, image, {.name = name}));
+  }
+  EXPECT_FALSE(network.node(network.holders_of(id)[0])
+                   .store()
+                   .version_of(id.key, layout::seniority_name(id, layout::tag_of(bytes_of(ours().id())))));
+}
+
 TEST_F(CrowdedImages, ALaterOnePublishesEditsReplacesAndRemoves) {
   ASSERT_NO_FATAL_FAILURE(crowd());
   for (const std::string name : {"a", "b", "c"}) {

@@ -130,6 +130,35 @@ TEST_F(Ranks, AHolderThatFinishesARemovalPutsItsTombstoneIntoTheCatalogue) {
   EXPECT_EQ(rank_in_catalogue(), rank);
 }
 
+TEST_F(Ranks, APublishEndsThoughTheTombstoneThatOvertookItIsOutrankedAndOverwritten) {
+  ASSERT_TRUE(network.publish(RecordNetwork::kTheirs, image));
+  world.fabric().set_links([far = world.host(kFast).address()](Address from, Address /*to*/) {
+    return simulated::Link{.delay = from == far ? 300ms : 1ms};
+  });
+  std::set<char> kinds_seen;
+  network.node(network.holders_of(id)[0]).dht().add_write_guard([&](const dht::Entry& entry) {
+    kinds_seen.insert(entry.name[0]);
+    return std::nullopt;
+  });
+  dht::Batch outranking;
+  add_tombstone(outranking, key, id, take_version(), "b", stamp_after({}, world.host(kFast).clock()));
+  std::optional<bool> acknowledged;
+  TaskScope publishing;
+  publishing.spawn([](Task<Outcome<ImageId>> write, std::optional<bool>* result) -> Task<> {
+    *result = static_cast<bool>(co_await write);
+  }(network.node(kFast).publisher().publish(image, {.name = "a"}, network.in(10s, kFast)), &acknowledged));
+
+  ASSERT_TRUE(world.run_until([&] { return kinds_seen.contains(layout::kProbeKind); }));
+  ASSERT_TRUE(network.remove(kSlow, id));
+  ASSERT_TRUE(world.run_until([&] { return kinds_seen.contains(layout::kBodyKind); }));
+  ASSERT_TRUE(write(outranking).refusals.empty());
+  ASSERT_TRUE(network.remove(kSlow, id));
+  ASSERT_TRUE(world.run_until([&] { return acknowledged.has_value(); }));
+  EXPECT_TRUE(*acknowledged);
+  EXPECT_FALSE(stored().live);
+  EXPECT_TRUE(network.list(kSlow).empty());
+}
+
 TEST_F(Ranks, DozensOfRacingPublishesSucceedWhateverTheirCalendars) {
   world.fabric().set_all_links({.delay = 10ms, .jitter = 40ms});
   for (int round = 0; round < 2; ++round) {

@@ -1,5 +1,6 @@
 // Of a name's replacements exactly one remains, however they race and whichever fails.
 #include "search/records/guard.h"
+#include "search/records/statement.h"
 #include "tests/search/records/record_network.h"
 
 namespace mosaic::search {
@@ -43,7 +44,10 @@ class Replacements : public testing::Test {
     co_return static_cast<bool>(co_await network.node(kOurs).publisher().remove_named(name, network.in(10s, kOurs)));
   }
 
-  Task<bool> take_turns(uint32_t first, uint32_t images, std::string name, const bool* is_over) {
+  Task<bool> take_turns(uint32_t first, uint32_t images, std::string name, const bool* is_over, Duration wait = {}) {
+    if (wait > 0s) {
+      co_await Sleep(world.clock(), wait);
+    }
     bool succeeded = true;
     for (uint32_t turn = 1; !*is_over; ++turn) {
       succeeded &= co_await replace(1, first + (turn % images), name);
@@ -249,6 +253,31 @@ TEST_F(Replacements, ImagesThatTakeTurnsKeepNoRemovedTextAndLetTheRemovalEnd) {
     racers.push_back(remove_and_tell(name, step * kDelay, &is_over));
     EXPECT_TRUE(race(std::move(racers)).back()) << step;
     for (const ImageId id : live_among(3 * step, images)) {
+      EXPECT_EQ(network.read(id).listings.at(0).label.title, "") << step;
+    }
+  }
+}
+
+// The listing stems from a replacement that found the name empty, and a recovery has lost the claim of that.
+TEST_F(Replacements, NorDoTheyIfTheNameHasLostItsClaim) {
+  slow_down(kOurs);
+  for (uint32_t step = 0; step < 40; ++step) {
+    const std::string name = std::to_string(step);
+    const NewRecord record = NewRecord::of(made_up_image(2 * step));
+    dht::Dht& dht = network.node(0).dht();
+    const dht::Version version = *world.run(dht.take_version(record.id.key, network.in(10s, 0)));
+    dht::Batch batch;
+    record.add_to(batch, version);
+    add_listing(batch, PublisherKey(RecordNetwork::kOurKey), record, version,
+                {.label = {.name = name}, .emptied_at = dht::Version{2}});
+    ASSERT_TRUE(world.run(dht.write(batch, {.deadline = network.in(10s, 0)})).refusals.empty());
+    ASSERT_TRUE(network.publish(0, made_up_image(2 * step), {.name = name, .title = "Removed"}));
+    bool is_over = false;
+    std::vector<Task<bool>> racers;
+    racers.push_back(take_turns(2 * step, 2, name, &is_over, (20 + step) * kDelay));
+    racers.push_back(remove_and_tell(name, 0s, &is_over));
+    EXPECT_TRUE(race(std::move(racers)).back()) << step;
+    for (const ImageId id : live_among(2 * step, 2)) {
       EXPECT_EQ(network.read(id).listings.at(0).label.title, "") << step;
     }
   }
