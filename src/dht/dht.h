@@ -65,8 +65,6 @@ struct WriteOptions {
   bool past_guards = false;
   // Asked before each try. Once it is false, the write ends as at its deadline.
   std::function<bool()> is_wanted = nullptr;
-  // `is_wanted` is also asked before each resend within a try, which lasts for seconds. REQUIRES: `is_wanted`.
-  bool harms_if_late = false;
 };
 
 struct Refusal {

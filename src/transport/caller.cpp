@@ -106,10 +106,6 @@ Frame Caller::frame_for(const Call& call, FrameKind kind) const {
 }
 
 void Caller::send_due(Call& call) {
-  if (call.options.may_send && call.request.has_due() && !call.options.may_send()) {
-    call.timer.set(runtime_.clock.now(), [this, id = call.id] { finish(id, std::nullopt); });
-    return;
-  }
   Frame frame = frame_for(call, FrameKind::request);
   frame.patient = call.options.patient && !call.asked_again && call.request.bytes() <= kFragmentBytes ? 1 : 0;
   call.request.send_burst(channel_, call.to, frame);

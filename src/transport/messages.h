@@ -71,8 +71,6 @@ struct CallOptions {
   bool patient = false;
   // Whether a `busy` ends the call. Otherwise the request is sent again later, as after a silence.
   bool tell_busy = false;
-  // Asked before any of the request is sent, or sent again, to another peer. If false, the call ends without a reply.
-  std::function<bool()> may_send = nullptr;
 };
 
 using ReplyHandler = std::function<void(std::optional<Reply>)>;

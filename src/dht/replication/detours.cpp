@@ -68,8 +68,7 @@ Task<std::optional<transport::Reply>> Detours::call(Errand errand, std::string b
   const Incarnation holder = errand.holder.incarnation;
   const transport::CallOptions options{.timeout = errand.timeout,
                                        .expected_hold = errand.usual_hold,
-                                       .patient = errand.patient,
-                                       .may_send = errand.may_send};
+                                       .patient = errand.patient};
   Trip trip{.errand = std::move(errand),
             .began = context_.now(),
             .outcome = Promise<std::optional<transport::Reply>>(context_.clock()),
@@ -148,8 +147,7 @@ void Detours::take_detour(Trip& trip, const PeerInfo& go_between) {
   const Errand& errand = trip.errand;
   const std::optional<std::string_view> body = trip.direct.request();
   const transport::CallOptions options{.timeout = trip.began + errand.timeout - context_.now(),
-                                       .expected_hold = errand.usual_hold,
-                                       .may_send = errand.may_send};
+                                       .expected_hold = errand.usual_hold};
   // A queue on the line looks like a broken path, and a second copy would only lengthen it.
   if (!body || options.timeout <= 0s || context_.rpc.is_congested() || !context_.rpc.retries().spend(Odds::best)) {
     return;

@@ -34,8 +34,6 @@ class Detours {
     bool patient = false;
     // An overdue call ends without a reply once one of these has another first holder.
     std::vector<Key> led_keys;
-    // See `CallOptions::may_send`. A go-between that has the request does not ask it.
-    std::function<bool()> may_send = nullptr;
   };
 
   // `on_inquiry` runs when a writer says that it is waiting for a holder.

@@ -279,12 +279,6 @@ Task<bool> Writer::send(std::vector<Parcel> parcels, bool background) {
     part.set_wants_version(job->extras.wants_version);
     haste = std::min(haste, job->options.urgent ? Haste::prompt : job->haste);
     errand.patient &= !job->extras.haste;
-    if (job->options.harms_if_late) {
-      // Any other parcels of a call that this ends are tried again.
-      errand.may_send = [others = std::move(errand.may_send), is_wanted = job->options.is_wanted] {
-        return is_wanted() && (!others || others());
-      };
-    }
     errand.timeout = std::max(errand.timeout, std::min(kCallTimeout, job->options.deadline - context_.now()));
     for (const auto& [range, went_by] : parcel.routes) {
       if (std::ranges::none_of(errand.led_keys, [&range](Key key) { return range.contains(key); })) {
