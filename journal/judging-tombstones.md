@@ -16,6 +16,7 @@ A model of backing out has 21 states. It holds with the renewal and the refusal,
 
 - **The finisher was to send its tombstones past the guards.** But a first holder learns from its guard that a record needs clean-up. They pass the guard, unjudged, and only the coordinator's copy has a claim.
 - **A renewal was to be an ordinary amendment.** A full store refuses values over 1 KiB, and full stores are why replacements fail. So it leaves the thumbnail where it is, whose tag still fits.
+- **A removal's entries were to be small.** But a renewal has the old listing's texts, and a tombstone 8 bytes for each name that it has read, so full stores refused some removals. They now take statements and catalogue entries of any size. Sparing values that are no larger than those they overwrite would not have helped the tombstone.
 - **Every later write was to make a tombstone miss.** A client that republishes without pause would then starve a distant one. A publish that keeps nothing of the listing counts as the later write.
 
 We weighed a small entry that bars the one tombstone in place of a renewal. It needs no room, but a deposed first holder can bring a tombstone back past all guards. Only a higher version beats that.
@@ -36,7 +37,7 @@ A later claimant seals a replacement before it takes the texts away. So if that 
 
 ## What remains
 
-- Backing out is `busy` while the old image's range is down, or its stores are full and the old listing has over about 800 bytes of text. Removing the whole name needs no renewal.
+- Backing out is `busy` while the old image's range is down. Removing the whole name needs no renewal.
 - Only the 256 tombstones that a listing carries are made harmless.
 - A deposed holder that had begun to clean up the old listing may bring back the deletion of its thumbnail. By reading.
 - Careful racers still take turns, and can be `busy`.

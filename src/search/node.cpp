@@ -7,10 +7,19 @@
 
 namespace mosaic::search {
 
+namespace {
+
+storage::StoreOptions for_records(storage::StoreOptions options) {
+  options.kinds_of_removals = {layout::kListingKind, layout::kCatalogueKind};
+  return options;
+}
+
+}  // namespace
+
 struct Node::Parts {
   Parts(Runtime& runtime, const NodeOptions& options)
       : rpc(runtime, options.secret, options.address),
-        store(runtime, options.store),
+        store(runtime, for_records(options.store)),
         dht(runtime, rpc, store, options.dht),
         index(runtime, rpc, dht, store, options.index),
         records(dht.reads(), store),

@@ -17,8 +17,9 @@ namespace {
 // Entries up to this size, other than live postings, are taken on a full disk, so that removals still work.
 constexpr size_t kSmallValueBytes = 1024;
 
-bool takes_room(const dht::Entry& entry) {
-  return entry.value.size() > (entry.name.starts_with(kPostingKind) ? 0 : kSmallValueBytes);
+bool takes_room(const dht::Entry& entry, const StoreOptions& options) {
+  return entry.value.size() > (entry.name.starts_with(kPostingKind) ? 0 : kSmallValueBytes) &&
+         entry.name.find_first_of(options.kinds_of_removals) != 0;
 }
 
 // A checkpoint's files take this much for so many bytes of the log, which is removed only afterwards.
@@ -33,10 +34,10 @@ StoreOptions with_logs_to_scale(StoreOptions options) {
 
 bool exceeds(uint64_t logged_bytes, uint64_t room) { return logged_bytes + flushed_size(logged_bytes) >= room; }
 
-std::set<dht::Key> keys_of_new_large_values(DiskStore& store, const dht::Batch& batch) {
+std::set<dht::Key> keys_of_new_large_values(DiskStore& store, const StoreOptions& options, const dht::Batch& batch) {
   std::set<dht::Key> keys;
   for (const dht::Entry& entry : batch) {
-    if (!entry.name.starts_with(kPostingKind) && takes_room(entry) &&
+    if (!entry.name.starts_with(kPostingKind) && takes_room(entry, options) &&
         store.version_of(entry.key, entry.name) < entry.version) {
       keys.insert(entry.key);
     }
@@ -142,7 +143,7 @@ uint64_t DiskStore::bytes_until_full() const { return parts_->room_below(kGrowth
 
 bool DiskStore::needs_room(const dht::Batch& batch) {
   for (const dht::Entry& entry : batch) {
-    if (takes_room(entry) && version_of(entry.key, entry.name) < entry.version) {
+    if (takes_room(entry, parts_->options) && version_of(entry.key, entry.name) < entry.version) {
       return true;
     }
   }
@@ -159,7 +160,7 @@ bool DiskStore::apply_below(uint64_t mark, const dht::Batch& batch) {
   const uint32_t now = parts_->contents.running_seconds();
   // These are taken whole or not at all, since a listing depends on its image's body and on its thumbnail.
   const std::set<dht::Key> indivisible =
-      exceeds(batch.bytes().size(), room) ? keys_of_new_large_values(*this, batch) : std::set<dht::Key>();
+      exceeds(batch.bytes().size(), room) ? keys_of_new_large_values(*this, parts_->options, batch) : std::set<dht::Key>();
   std::set<dht::Key> begun;
   // What follows a missing posting under its word may depend on it.
   std::optional<dht::Key> incomplete;
@@ -173,7 +174,7 @@ bool DiskStore::apply_below(uint64_t mark, const dht::Batch& batch) {
       begun.insert(entry.key);
     }
     if (is_full && !begun.contains(entry.key) &&
-        (takes_room(entry) || indivisible.contains(entry.key) || entry.key == incomplete)) {
+        (takes_room(entry, parts_->options) || indivisible.contains(entry.key) || entry.key == incomplete)) {
       if (version_of(entry.key, entry.name) < entry.version) {
         incomplete = entry.key;
       }

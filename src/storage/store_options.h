@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 
 #include "dht/store.h"
 #include "runtime/clock.h"
@@ -19,6 +20,8 @@ struct StoreOptions {
   Duration tombstone_lifetime = dht::kDeletionsKeptFor;
   // How often every file is read through, to find damage before a search does.
   Duration scrub_interval = 24h;
+  // The kinds of the entries that a removal may have to write. A full store takes them whatever their size.
+  std::string kinds_of_removals;
 
   uint32_t tombstone_seconds() const { return std::chrono::ceil<std::chrono::seconds>(tombstone_lifetime).count(); }
 };

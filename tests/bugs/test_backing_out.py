@@ -2,6 +2,7 @@
 
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from itertools import count
 
 import pytest
@@ -65,3 +66,15 @@ def test_the_old_image_stays_though_a_holder_had_begun_to_finish(site, fail):
     each(lambda n: peer.erase(id_of(descriptors(n, 300))), ballast)
     peer.save(descriptors(3))
     assert not until(lambda: not peer.has(old), 25), f"both images are gone: {peer.catalogue(name='n')}"
+
+
+def test_full_stores_take_removals_whatever_their_texts_and_names(site):
+    peer, *others = site.found(3, "--max-disk", "4MB", "--freeze-vocabulary")
+    [placeholder] = set(each(lambda n: peer.save(descriptors(3, 5), name=f"n{n}"), range(200)))
+    old = peer.save(descriptors(1), name="n", title="t" * 2000)
+    fill(peer)
+    new = id_of(rows := descriptors(2, 12))
+    replace = partial(peer.publish, rows, name="n", title="short", replace=True, deadline_ms=2000)
+    require(until(lambda: replace().status == 503 and peer.has(new), 20), "only its record is stored")
+    assert [peer.remove(image).body.get("removed") for image in (new, placeholder)] == [1, 200]
+    assert [one["id"] for one in others[0].catalogue(name="n")] == [old]

@@ -11,7 +11,7 @@ class BackingOut : public testing::Test {
  protected:
   void SetUp() override {
     old.thumbnail.resize(vision::kMaxThumbnailBytes);
-    ASSERT_TRUE(network.publish(0, old, {.name = "a", .title = "kept"}));
+    ASSERT_TRUE(network.publish(0, old, {.name = "a", .title = "kept", .url = std::string(kMaxUrlBytes, 'u')}));
     world.run_for(RecordNetwork::kTidyTime);
     world.fabric().set_links([far = world.host(kOurs).address()](Address from, Address /*to*/) {
       return simulated::Link{.delay = from == far ? 300ms : 1ms};
@@ -63,14 +63,14 @@ TEST_F(BackingOut, ByIdAndNameKeepsItOpenToTheNextReplacement) {
   EXPECT_FALSE(network.read(id_of(old)).live());
 }
 
-TEST_F(BackingOut, NeedsNoRoomForTheOldImagesThumbnail) {
+TEST_F(BackingOut, NeedsNoRoomForTheOldImagesTextsOrThumbnail) {
   replacing.cancel_all();
   Node& holder = network.node(network.holders_of(id_of(old))[0]);
   size_t entries = 0;
   holder.dht().add_write_guard([&](const dht::Entry& entry) {
     dht::Batch batch;
     batch.add(entry);
-    EXPECT_FALSE(holder.store().needs_room(batch)) << entry.name[0];
+    EXPECT_TRUE(entry.name[0] == layout::kProbeKind || !holder.store().needs_room(batch)) << entry.name[0];
     entries += entry.key == id_of(old).key ? 1 : 0;
     return std::nullopt;
   });

@@ -132,6 +132,7 @@ TEST_F(Ranks, AHolderThatFinishesARemovalPutsItsTombstoneIntoTheCatalogue) {
 
 TEST_F(Ranks, APublishEndsThoughTheTombstoneThatOvertookItIsOutrankedAndOverwritten) {
   ASSERT_TRUE(network.publish(RecordNetwork::kTheirs, image));
+  ASSERT_TRUE(network.publish(kSlow, image, {.name = "b"}));
   world.fabric().set_links([far = world.host(kFast).address()](Address from, Address /*to*/) {
     return simulated::Link{.delay = from == far ? 300ms : 1ms};
   });
