@@ -159,8 +159,9 @@ bool DiskStore::apply_below(uint64_t mark, const dht::Batch& batch) {
   uint64_t taken = 0;
   const uint32_t now = parts_->contents.running_seconds();
   // These are taken whole or not at all, since a listing depends on its image's body and on its thumbnail.
-  const std::set<dht::Key> indivisible =
-      exceeds(batch.bytes().size(), room) ? keys_of_new_large_values(*this, parts_->options, batch) : std::set<dht::Key>();
+  const std::set<dht::Key> indivisible = exceeds(batch.bytes().size(), room)
+                                             ? keys_of_new_large_values(*this, parts_->options, batch)
+                                             : std::set<dht::Key>();
   std::set<dht::Key> begun;
   // What follows a missing posting under its word may depend on it.
   std::optional<dht::Key> incomplete;

@@ -66,9 +66,8 @@ Detours::Detours(Context& context, std::function<void(Incarnation about)> on_inq
 
 Task<std::optional<transport::Reply>> Detours::call(Errand errand, std::string body) {
   const Incarnation holder = errand.holder.incarnation;
-  const transport::CallOptions options{.timeout = errand.timeout,
-                                       .expected_hold = errand.usual_hold,
-                                       .patient = errand.patient};
+  const transport::CallOptions options{
+      .timeout = errand.timeout, .expected_hold = errand.usual_hold, .patient = errand.patient};
   Trip trip{.errand = std::move(errand),
             .began = context_.now(),
             .outcome = Promise<std::optional<transport::Reply>>(context_.clock()),
