@@ -42,6 +42,8 @@ uint64_t signature_of(const unsigned char* message, size_t count, const unsigned
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
 const char* gcry_check_version(const char* /*required*/) { return GCRYPT_VERSION; }
 
+gcry_error_t gcry_control(gcry_ctl_cmds /*command*/, ...) { return 0; }
+
 gcry_error_t gcry_cipher_open(gcry_cipher_hd_t* handle, int /*cipher*/, int /*mode*/, unsigned /*flags*/) {
   *handle = new gcry_cipher_handle;
   return 0;
