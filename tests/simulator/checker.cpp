@@ -92,13 +92,13 @@ void Checker::report(std::string_view rule, const Image& image, Span read, std::
 
 void Checker::acknowledged_postings_have_three_copies(const Image& image, Span publish, Time began) {
   const Span now{.began = publish.ended + 1, .ended = publish.ended + 1};
-  if (is_forked_ || image.history.of_image(now) != Expected::present) {
+  if (image.history.of_image(now) != Expected::present) {
     return;
   }
   std::vector<size_t> copies(image.picture.codes.size());
   for (Peer& peer : cluster_.peers()) {
-    // A peer that was harmed while the acknowledgement travelled may have had the posting.
-    const bool excused = peer.harmed_at >= began;
+    // A peer that was harmed or overruled while the acknowledgement travelled may have had the posting.
+    const bool excused = peer.harmed_at >= began || (is_forked_ && (!peer.up() || peer.node->has_copies_to_hand_in()));
     const std::vector<bool> stored =
         peer.up() ? postings_in(peer.node->store(), image.picture) : std::vector<bool>(copies.size());
     for (size_t ordinal = 0; ordinal < copies.size(); ++ordinal) {

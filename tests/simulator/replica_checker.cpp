@@ -19,12 +19,15 @@ bool show_one_decision(const dht::RangeStatus& one, const dht::RangeStatus& othe
   return widths_fit && one.serving == other.serving && one.filling == other.filling && one.witnesses == other.witnesses;
 }
 
+bool has_been_rebuilt(Cluster& cluster, dht::Key key) {
+  return std::ranges::any_of(cluster.running(), [key](Peer* peer) {
+    return dht::era_of(peer->node->dht().holding(key).value_or(dht::Holding{}).epoch) > 0;
+  });
+}
+
 }  // namespace
 
 void ReplicaChecker::check_ranges(Moment now) {
-  if (checker_.is_forked()) {
-    return;
-  }
   std::vector<std::pair<Peer*, dht::RangeStatus>> leased;
   for (Peer* peer : cluster_.running()) {
     for (dht::RangeStatus& status : peer->node->dht().status().ranges) {
@@ -48,15 +51,16 @@ void ReplicaChecker::check_ranges(Moment now) {
 }
 
 void ReplicaChecker::check_image(const Image& image, Moment now) {
-  if (checker_.is_forked()) {
-    return;
-  }
   for (Peer* peer : cluster_.running()) {
     check_record(*peer, image, now);
   }
 }
 
 void ReplicaChecker::record_decision(const Peer& peer, const dht::RangeStatus& status) {
+  // The sides of a fork decide apart, and no overruled holder knows that it was dropped.
+  if (checker_.is_forked() && dht::era_of(status.epoch) > 0) {
+    return;
+  }
   std::vector<dht::RangeStatus>& known = decisions_[status.epoch];
   bool is_new = true;
   for (const dht::RangeStatus& other : known) {
@@ -89,7 +93,8 @@ void ReplicaChecker::check_record(Peer& peer, const Image& image, Moment now) {
   const Expected expected = image.history.of_image(read);
   const bool live = search::StoredRecord::read(peer.node->store(), image.picture.id).has_live_listing();
   // The lease comes last, since reading may reveal damage.
-  if (expected == (live ? Expected::absent : Expected::present) && peer.answers_for(image.picture.id.key)) {
+  if (expected == (live ? Expected::absent : Expected::present) && peer.answers_for(image.picture.id.key) &&
+ !(checker_.is_forked() && has_been_rebuilt(cluster_, image.picture.id.key))) {
     checker_.report(live ? "promise 3" : "promise 2", image, read,
                     fmt::format("{} would answer that it is {}", peer.name(), live ? "listed" : "not listed"));
   }
