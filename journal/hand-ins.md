@@ -42,6 +42,13 @@ The wrong guess behind three of them was that a fork has two sides until it ends
 
 Two more seeds failed because the checker knew only one plan of a word that both sides had retired.
 
+## What the checker excuses
+
+At first a fork switched off the checks of decisions, leases, records and copies everywhere, and excused every old posting of a rebuilt range's images for the rest of the run.
+So 126 seeds ran with reports in place of the excuses. No range that was never rebuilt broke a rule, and no publish lacked copies, once a peer that is down or handing in counts as one.
+One seed had stray postings, all under words to which no lookup leads. Those checks are now on, and an old posting is excused only if its image was written during a fork.
+The excuse for rival plans was never needed there. It stays, since the two sides file by different plans.
+
 ## What remains
 
 - The sides disagree until they have met and the hand-in has ended. A complete search can miss a crossing publish until an overruled holder hears of the recovery, and an image whose record alone is still set aside. If all those holders die first, that lasts.

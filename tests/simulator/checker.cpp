@@ -111,6 +111,18 @@ void Checker::acknowledged_postings_have_three_copies(const Image& image, Span p
   }
 }
 
+void Checker::set_forked(bool forked) {
+  for (const Image& image : images_) {
+    const dht::Key key = image.picture.id.key;
+    const size_t writes = image.history.write_count();
+    if (std::exchange(writes_before_fork_[key], writes) != writes && is_forked_) {
+      written_in_a_fork_.insert(key);
+    }
+  }
+  is_forked_ = forked;
+  has_forked_ |= forked;
+}
+
 bool Checker::must_outlive_a_machine() const {
   return is_calm_ && std::ranges::all_of(cluster_.running(), [](Peer* peer) {
            return peer->node->dht().directory().peers().machine_count() >= dht::kMachinesToSpareOne;
@@ -271,8 +283,9 @@ void Checker::holders_keep_no_removed_posting(Moment now) {
 }
 
 bool Checker::may_be_of_an_overruled_record(Peer& holder, const storage::Posting& posting) const {
-  const dht::RouteRow* route = has_forked_ ? holder.node->dht().directory().routes().find(posting.id.image) : nullptr;
-  return route != nullptr && posting.version < dht::dawn_of(dht::era_of(route->epoch));
+  const dht::RouteRow* route = holder.node->dht().directory().routes().find(posting.id.image);
+  return written_in_a_fork_.contains(posting.id.image) && route != nullptr &&
+         posting.version < dht::dawn_of(dht::era_of(route->epoch));
 }
 
 void Checker::posting_lies_as_filed(Peer& holder, index::Word word, const storage::Posting& posting,

@@ -44,10 +44,7 @@ class Checker {
   bool must_outlive_a_machine() const;
   void set_calm(bool calm) { is_calm_ = calm; }
   // Meanwhile two sides of a recovery may both be working, and copies are overruled. See Fork.
-  void set_forked(bool forked) {
-    is_forked_ = forked;
-    has_forked_ |= forked;
-  }
+  void set_forked(bool forked);
   bool is_forked() const { return is_forked_; }
   // For an image's first publish, if that was so when it began and is so now.
   void acknowledged_postings_are_on_two_machines(const Image& image, Span publish);
@@ -112,6 +109,8 @@ class Checker {
   bool is_calm_ = false;
   bool is_forked_ = false;
   bool has_forked_ = false;
+  std::map<dht::Key, size_t> writes_before_fork_;
+  std::set<dht::Key> written_in_a_fork_;
   std::optional<std::string> violation_;
 };
 

@@ -39,6 +39,7 @@ Fork::Fork(Simulation& simulation, std::vector<Peer*> cut_off)
     simulation.world.run(simulation.users.publish(simulation.any_running_peer(), *images_.back()));
   }
   std::erase_if(others_, [this](Peer* peer) { return std::ranges::count(cut_off_, peer) > 0; });
+  simulation.checker.set_forked(true);
   simulation.world.fabric().partition(addresses_of(cut_off_), addresses_of(others_));
   for (const Peer* peer : cut_off_) {
     cluster_.note(fmt::format("{} is cut off", peer->name()));
@@ -46,7 +47,6 @@ Fork::Fork(Simulation& simulation, std::vector<Peer*> cut_off)
 }
 
 dht::Recovery Fork::recover() {
-  simulation_.checker.set_forked(true);
   Peer& peer = *others_[random_.below(others_.size())];
   dht::Recovery recovery = simulation_.world.run(peer.node->dht().force_recovery());
   cluster_.note(fmt::format("recover at {} has rebuilt {} ranges. {}", peer.name(), recovery.rebuilt.size(),
