@@ -17,6 +17,8 @@ constexpr std::chrono::seconds kKeepManyGone = 1h;
 constexpr size_t kFewLost = 4;
 constexpr size_t kPeersForEachLost = 14;
 constexpr Duration kOutageMemory = 90s;
+// A peer on a bad line reports healthy ones. Those deny it at once, which none beyond a partition can.
+constexpr Duration kDeniedWithin = 5s;
 
 enum Flag : uint8_t { kGone = 1, kSlow = 2, kFull = 4, kStalled = 8, kLeaving = 16, kUnreachable = 32, kMending = 64 };
 
@@ -132,6 +134,11 @@ void PeerTable::store(const PeerRow& row) {
   } else if (row.alive()) {
     gossip_.added(TopicId::peers, place_of(row), row.fact());
     count_in(row.info);
+    if (const PeerRow* old = find(row.info.id); old != nullptr && old->gone()) {
+      const Time now = runtime_.clock.now();
+      std::erase_if(losses_,
+                    [&](const Loss& loss) { return loss.peer == row.info.id && now < loss.at + kDeniedWithin; });
+    }
   }
   rows_.put(row);
   if (on_change_) {

@@ -58,6 +58,11 @@ bool Admission::draws_place(Duration excess, Duration that_halves) {
   return excess <= 0s || std::uniform_real_distribution()(random_) < std::exp2(-seconds(excess) / seconds(that_halves));
 }
 
+Duration Admission::excess_for_searches() const {
+  return std::max(rpc_.congestion() - (searches_ == 0 ? kLoneSearchBearsHere : kSearchesBear),
+                  rpc_.congestion_elsewhere() - kSearchesBear);
+}
+
 bool Admission::fills_upload(size_t requests, uint64_t bytes_per_second_each) const {
   return upload_bytes_per_second_ != 0 &&
          requests >= std::max<uint64_t>(upload_bytes_per_second_ / bytes_per_second_each, 1);
@@ -82,9 +87,10 @@ Task<Ticket> Admission::admit_search(Time deadline) {
     ++counters_.searches_refused;
     co_return Ticket::refused(kUploadIsFull);
   }
-  pace_.note_arrival(clock_.now(), rpc_.congestion());
-  const auto has_room = [this] {
-    if (clock_.now() < search_admitted_at_ + pace_.gap(clock_.now())) {
+  const Time arrived_at = clock_.now();
+  pace_.note_arrival(arrived_at, rpc_.congestion());
+  const auto has_room = [this, is_wary = pace_.remembers_overload(arrived_at)] {
+    if (clock_.now() < search_admitted_at_ + pace_.gap(clock_.now()) || (is_wary && is_surge(kFewSearches))) {
       return false;
     }
     // A flood fills a line long before the congestion shows it. A late round trip alone may mean a longer path.
@@ -93,10 +99,16 @@ Task<Ticket> Admission::admit_search(Time deadline) {
                                      suspects_flood ? rpc_.latest_path_excess() : 0us, pace_.queue_met(clock_.now())});
     return searches_ < kFewSearches || (searches_ < kMaxSearches && queue * searches_ < kQueueForOneSearch);
   };
-  const Duration excess = std::max(rpc_.congestion() - (searches_ == 0 ? kLoneSearchBearsHere : kSearchesBear),
-                                   rpc_.congestion_elsewhere() - kSearchesBear);
+  Duration excess = excess_for_searches();
   bool may_enter = draws_place(excess, kExcessThatHalvesSearches);
   const Time give_up = std::min(deadline, clock_.now() + kLongestSearchWait);
+  // A load that the network carries well makes slight queues by chance, and they pass.
+  while (!may_enter && excess < kExcessThatHalvesSearches && arrived_at > search_refused_at_ + kTimeToBecomeUsual &&
+         clock_.now() + kSearchRetry < give_up) {
+    co_await Sleep(clock_, kSearchRetry);
+    excess = excess_for_searches();
+    may_enter = excess <= 0s;
+  }
   while (may_enter && !has_room()) {
     const Time now = clock_.now();
     crowded_from_ = now > std::exchange(crowded_at_, now) + kLongestSearchWait ? now : crowded_from_;

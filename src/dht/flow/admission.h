@@ -41,6 +41,8 @@ class Admission {
  private:
   // Lets a share through that halves with each so much excess.
   bool draws_place(Duration excess, Duration that_halves);
+  // The congestion beyond what searches bear.
+  Duration excess_for_searches() const;
   // How many have lately been running, on average over time. So a steady load becomes usual, in batches or not.
   double usual_searches() const;
   void before_searches_change();

@@ -11,6 +11,8 @@ constexpr Duration kNoticeableQueue = 15ms;
 constexpr Duration kQueuesRemembered = 10s;
 constexpr int kQueuesInASearch = 4;
 constexpr int kSearchesToFollow = 4;
+constexpr Duration kDelayOfAnOverload = 500ms;
+constexpr Duration kOverloadRemembered = 30s;
 
 constexpr Duration kLongQueue = 200ms;
 constexpr Duration kShortQueue = 30ms;
@@ -50,8 +52,12 @@ void SearchPace::note_end(Time now, Duration took, Duration congestion) {
     usual_search_ = took;
   } else if (congestion <= kNoticeableQueue && now >= queues_seen_at_ + kQueuesRemembered) {
     usual_search_ += (took - usual_search_) / kSearchesToFollow;
+  } else if (congestion > kNoticeableQueue && took > usual_search_ + kDelayOfAnOverload) {
+    overloaded_at_ = now;
   }
 }
+
+bool SearchPace::remembers_overload(Time now) const { return now < overloaded_at_ + kOverloadRemembered; }
 
 Duration SearchPace::queue_met(Time now) const {
   return now < queues_seen_at_ + kQueuesRemembered ? (recent_search_ - usual_search_) / kQueuesInASearch : 0s;

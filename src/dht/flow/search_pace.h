@@ -16,9 +16,13 @@ class SearchPace {
   // The least time from one admitted search to the next. Among many peers even one search at each is more than the
   // lines carry, so a flood would rush back in each time that they had drained.
   Duration gap(Time now) const;
+  // Whether queues have lately made a search much slower. A surge is then more likely a flood that has come back than a
+  // harmless burst, and it would fill the lines before any queue showed.
+  bool remembers_overload(Time now) const;
 
  private:
   Time queues_seen_at_ = Time::min();
+  Time overloaded_at_ = Time::min();
   Duration usual_search_{};
   Duration recent_search_{};
   // How many may run on average after long queues, which is often less than one.

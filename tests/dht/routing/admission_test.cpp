@@ -87,6 +87,38 @@ TEST_F(AdmissionTest, APeerWithLittleToDoBearsAQueueThatOthersCause) {
   EXPECT_LT(searches_admitted_of_100(), 50);
 }
 
+TEST_F(AdmissionTest, ASlightQueueThatPassesRefusesNothing) {
+  queue_stands(95ms, 200ms);
+  int admitted = 0;
+  const auto search = [](Admission* door, int* count) -> Task<> { *count += co_await door->admit_search() ? 1 : 0; };
+  for (int asked = 0; asked < 20; ++asked) {
+    writes.spawn(search(&admission, &admitted));
+  }
+  EXPECT_LT(admitted, 20);
+  queue_stands(100us, 200ms);
+  EXPECT_EQ(admitted, 20);
+}
+
+TEST_F(AdmissionTest, ASurgeIsHeldBackForAWhileAfterAnOverload) {
+  const auto enter_together = [this] {
+    std::vector<Ticket> running;
+    while (Ticket ticket = world.run(admission.admit_search(host.clock().now()))) {
+      running.push_back(std::move(ticket));
+    }
+    return running.size();
+  };
+  const auto search_beside = [this](Duration queue, Duration takes) {
+    const Ticket running = world.run(admission.admit_search());
+    queue_stands(queue, takes);
+  };
+  search_beside(100us, 100ms);
+  search_beside(40ms, 1s);
+  queue_stands(100us, 15s);
+  EXPECT_LT(enter_together(), 10);
+  queue_stands(100us, 16s);
+  EXPECT_GT(enter_together(), 100);
+}
+
 TEST_F(AdmissionTest, AFewLookupsASecondAreEnoughToCloseAndOpenIt) {
   const auto serve_lookups = [&](Duration delay, int count) {
     for (int lookup = 0; lookup < count; ++lookup) {

@@ -136,6 +136,17 @@ TEST(Directory, ALivePeerContradictsItsDeathButNotItsOwnLeaving) {
   EXPECT_TRUE(network.await_all(counts(6), 1s));
 }
 
+TEST(Directory, DeathsThatAreDeniedAtOnceMakeNoMassOutage) {
+  RoutingNetwork network(5);
+  ASSERT_TRUE(network.grow(8));
+  for (size_t peer = 1; peer <= 5; ++peer) {
+    network[0].directory.report_gone(network.info(peer));
+  }
+  EXPECT_TRUE(network[0].directory.peers().has_mass_outage());
+  ASSERT_TRUE(network.await_all(counts(8), 4s));
+  EXPECT_FALSE(network[0].directory.peers().has_mass_outage());
+}
+
 TEST(Directory, NoticesADeadPeerThatNobodyReports) {
   RoutingNetwork network(6);
   ASSERT_TRUE(network.grow(10));
