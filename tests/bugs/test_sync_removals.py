@@ -483,3 +483,18 @@ def test_removing_the_file_as_advised_succeeds(site):
     save("scans/1.jpg", picture(2))
     settle(peer, {"scans/1.jpg": NO}, "scans")
     assert (peer.ask("publish", "scans")["counts"], listed(peer)) == ({"skipped": 1}, [])
+
+
+@pytest.mark.parametrize("moves", ["folder", "manifest"])
+def test_a_removed_name_stays_guarded_after_a_move(site, moves):
+    peer, *_ = site.found(3)
+    folder, options = save("scans/1.jpg", picture(1)).parent, ["--manifest", "may.csv"] * (moves == "manifest")
+    Path("may.csv").write_text("file,listing name\n1.jpg,INV-1\n")
+    peer.must("remove", *sync(peer, folder, *options).values())
+    if options:
+        options[1] = Path("may.csv").rename("june.csv")
+    else:
+        sync(peer, folder := folder.rename("archive"))
+    save(folder / "1.jpg", picture(2))
+    in_doubt(peer, folder, *options)
+    assert peer.catalogue() == []

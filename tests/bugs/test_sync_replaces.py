@@ -182,3 +182,10 @@ def test_a_form_may_be_corrected_in_place_beside_others_of_its_series(site, coun
     save("scans/09.png", form_with_three_entries(109))
     sync(peer, "scans", "--replace")
     assert [one for one in listed(peer) if one[0] == "09.png"] == [("09.png", "Slip")]
+
+
+def test_unreadable_files_of_one_name_stop_no_replacement(site):
+    peer, *_ = site.found(3)
+    for seed, folder in enumerate("ab"):
+        save(f"{folder}/{seed}.jpg", picture(seed)).with_name("inventory.pdf").write_text("%PDF-1.4")
+    assert "2 failed, 2 published" in peer.run("publish", "a", "b", "--replace").stdout

@@ -397,6 +397,41 @@ def test_the_undo_file_puts_back_what_a_sync_has_overwritten(site, column):
     assert sorted((one["title"], one["rights"]) for one in peer.catalogue()) == [(title, "CC0") for title in titles]
 
 
+def test_a_text_that_cannot_be_saved_is_not_overwritten(site, monkeypatch):
+    peer, *_ = site.found(3)
+    publish_with_titles(peer, picture(1), picture(2))
+    Path("scans/2.jpg").rename("scans/4.jpg"), save("scans/3.jpg", picture(3))
+    monkeypatch.setenv("XDG_STATE_HOME", os.devnull)
+    done = peer.run("publish", "scans", "--title", "New")
+    assert (done.returncode, done.stderr.count("XDG_STATE_HOME")) == (1, 2)
+    assert listed(peer) == [("1.jpg", "Picture 1"), ("2.jpg", "Picture 2"), ("3.jpg", "New")]
+
+
+def test_the_undo_file_gives_no_page_the_texts_of_another(site):
+    peer, *_ = site.found(3)
+    publish_with_titles(peer, picture(1))
+    save("scans/album.tif", picture(2), picture(3))
+    page = peer.ask("publish", "scans")["files"][1]["page_ids"][1]
+    require(peer.edit(page, name="album.tif", title="Verso").status == 200, "the edit failed")
+    sync(peer, "scans", "--title", "Wrong")
+    (undo,) = Path.home().glob(".local/state/mosaic/undo/*")
+    assert f'"Verso","","",{page}' in undo.read_text()
+    assert peer.run("publish", "scans", "--manifest", undo).returncode == 1
+    assert listed(peer) == [("1.jpg", "Picture 1"), ("album.tif", "Wrong"), ("album.tif", "Wrong")]
+
+
+def test_a_dry_run_needs_the_token_only_where_it_needs_notes(site, monkeypatch):
+    peer, *_ = site.found(3)
+    publish_with_titles(peer, picture(1), picture(2))
+    save("scans/2.jpg", rescan(picture(2))), save("scans/3.jpg", picture(3))
+    words = "publish", "scans", "--title", "", "--dry-run"
+    plan = peer.ask(*words)
+    monkeypatch.delenv("MOSAIC_TOKEN")
+    assert peer.ask(*words) == plan
+    done = peer.run(*words, "--replace")
+    assert "1 failed, 2 planned" in done.stdout and "MOSAIC_TOKEN" in done.stderr
+
+
 @pytest.mark.parametrize("name", ['-a "b" $HOME\'s *.jpg', "two\nlines.jpg", os.fsdecode(b"caf\xe9.jpg")], ids=range(3))
 def test_the_advice_of_a_sync_can_be_pasted_into_a_shell(site, name):
     peer, *_ = site.found(3)

@@ -8,7 +8,7 @@ import pytest
 from end_to_end.advice import NO, YES, follow, in_doubt, settle
 
 from .peers import sure
-from .pictures import picture, rescan, save
+from .pictures import encoded, picture, rescan, save
 from .syncs import (
     cache,  # noqa: F401
     sync,
@@ -398,3 +398,50 @@ def test_a_twins_own_title_is_no_correction(earlier):
     peer.must("publish", "scans", "--replace")
     assert len(peer.catalogue(name="a.jpg")) == 1
     assert [one["title"] for one in peer.catalogue(name="z.jpg")] == ["B"]
+
+
+def test_no_thumbnails_takes_that_of_an_earlier_scan_and_spares_a_namesake(earlier):
+    save("prints/1.jpg", picture(2))
+    namesake = earlier.sync("1.jpg", "prints")
+    for scan in (picture(1), rescan(picture(1))):
+        save("scans/1.jpg", scan)
+        earlier.sync("1.jpg")
+    earlier.peer.must("publish", "scans", "--no-thumbnails")
+    images = [one["id"] for one in earlier.peer.catalogue()]
+    assert [image for image in images if earlier.peer.get(image, "/thumbnail").status == 200] == [namesake]
+
+
+@pytest.mark.parametrize("given", [["scans/1.jpg"], ["scans", "--force"]], ids=["alone", "by force"])
+def test_another_picture_of_a_files_name_is_replaced_only_by_its_id(earlier, given):
+    save("prints/1.jpg", picture(2)), save("scans/1.jpg", picture(1))
+    namesake, own = earlier.sync("1.jpg", "prints", **WAVE), earlier.sync("1.jpg")
+    (failed,) = in_doubt(earlier.peer, *given, "--replace").values()
+    assert {one["id"]: one["title"] for one in earlier.peer.catalogue()} == {namesake: WAVE["title"], own: ""}
+    follow(earlier.peer, failed, YES)
+    earlier.peer.must("publish", *given, "--replace")
+    assert {one["id"]: one["title"] for one in earlier.peer.catalogue()} == {own: WAVE["title"]}
+
+
+def test_a_replaced_scan_is_not_forgotten_under_its_old_name(earlier):
+    peer = earlier.peer
+    file = save("scans/wave.jpg", picture(1))
+    old = peer.save(file.read_bytes(), name="0042.jpg")
+    earlier.sync("wave.jpg")
+    save(file, rescan(picture(1)))
+    earlier.sync("wave.jpg", replaces=old)
+    peer.must("publish", "scans")
+    peer.must("publish", "scans", "--no-thumbnails")
+    assert peer.get(old, "/thumbnail").status == 404
+    settle(peer, {"scans/wave.jpg": NO}, "scans", command="remove")
+    assert peer.catalogue() == []
+
+
+def test_a_pyramids_levels_end_under_its_name_and_are_named_under_an_old_one(earlier):
+    peer = earlier.peer
+    levels = [picture(1, (1280, 960)).reduce(factor) for factor in (1, 2, 4, 8)]
+    save("scans/map.tif", *levels)
+    for level, name in product(levels, ["0042.tif", "map.tif"]):
+        peer.save(encoded(level, "TIFF"), name=name, **WAVE)
+    (file,) = peer.ask("publish", "scans", "--no-thumbnails")["files"]
+    assert [(one["id"], one["title"]) for one in peer.catalogue(name="map.tif")] == [(file["id"], WAVE["title"])]
+    assert [peer.get(one["id"], "/thumbnail").status for one in file["keeps"]] == [404] * 4

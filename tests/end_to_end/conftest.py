@@ -9,6 +9,7 @@ def own_home(tmp_path, monkeypatch):
     """Keeps the commands away from the user's token and cache."""
     monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path / "config"))
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
     monkeypatch.delenv("MOSAIC_PEER", raising=False)
     monkeypatch.delenv("MOSAIC_TOKEN", raising=False)
 

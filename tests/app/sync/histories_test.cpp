@@ -59,7 +59,7 @@ TEST(SyncHistories, RandomOnesKeepEveryPromise) {
     doubts.insert(world.doubts_seen().begin(), world.doubts_seen().end());
   }
   // All but the two about a manifest's columns.
-  EXPECT_EQ(doubts.size(), 10);
+  EXPECT_EQ(doubts.size(), 11);
 }
 
 // The last action is a sync.

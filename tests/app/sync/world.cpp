@@ -208,6 +208,12 @@ World::Attempt World::attempt(const Action& action, const Holdings& holdings, co
                                               .given = name == action.name ? given : GivenTexts(),
                                               .collection = static_cast<Collection>(action.folder)});
     std::ranges::transform(pages, std::back_inserter(file.pages), [](Picture page) { return Page{.id = page.id()}; });
+    for (const Entry* entry : holdings.named(tag_of(name))) {
+      const auto is_its_copy = [&](Picture page) { return page.work == Picture::of(entry->key.image).work; };
+      if (entry->live && !entry->note && std::ranges::any_of(pages, is_its_copy)) {
+        file.unnoted_copies.insert(entry->key.image);
+      }
+    }
   }
   sync.run = {.replace = action.replace,
               .force = action.force,
@@ -282,7 +288,10 @@ void World::check_nothing_is_lost(const Attempt& sync, const Holdings& now) cons
                   std::ranges::any_of(sync.files, gives_another),
               "a text was lost");
     }
-    if (now.at(key).live) {
+    if (const std::optional<Listing>& listing = now.at(key).live) {
+      const auto shows_it = [&](const File& one) { return holds_it(one) || one.unnoted_copies.contains(key.image); };
+      promise(was.note || was.live->is_withdrawn || !listing->is_withdrawn || std::ranges::any_of(sync.files, shows_it),
+              "a namesake lost its thumbnail");
       continue;
     }
     const auto successor = std::ranges::find_if(sync.files, has_its_name);
@@ -295,7 +304,8 @@ void World::check_nothing_is_lost(const Attempt& sync, const Holdings& now) cons
     promise(is_replaced || (was.note && was.note->is_moving) || has(now, has_arrived), "a deleted file lost its name");
     if (!has(now, [&](const Entry& one) { return one.live && one.key.image == key.image; })) {
       promise(is_replaced && std::ranges::none_of(sync.files, holds_it), "a picture was lost");
-      promise(successor->has_chosen_name() || sync.run.is_vouched_for() ||
+      promise(successor->has_chosen_name() ||
+                  (sync.run.is_vouched_for() && successor->unnoted_copies.contains(key.image)) ||
                   (was.note && was.note->collection == successor->collection),
               "another folder's picture was lost");
       Picture rotten = Picture::of(key.image);
@@ -357,14 +367,20 @@ void World::check_skips(const Attempt& sync, const Holdings& after) {
   }
 }
 
-// Giving each failed file alone, with all its texts, leaves no doubt.
+// Giving each failed file alone, with all its texts, and removing the namesakes that it names, leaves no doubt.
 void World::check_advice(const Action& action, const Attempt& sync, Holdings after) {
   std::set<std::string> failed;
   for (const auto& [file, doubts] : sync.plan.doubts) {
     Action lone = action;
     lone.alone = lone.force = true;
     lone.name = *failed.insert(sync.files[file].name).first;
-    after = after_all_of(attempt(lone, after, {"a", "b", "c"}).plan, after);
+    Plan plan = attempt(lone, after, {"a", "b", "c"}).plan;
+    after = after_all_of(plan, after);
+    for (const Doubt& doubt : plan.doubts[0]) {
+      if (doubt.kind == Doubt::Kind::unnoted_namesake) {
+        after.end(*doubt.other, Ending::removed);
+      }
+    }
   }
   const Attempt again = attempt(action, after, {});
   for (const auto& [file, doubts] : again.plan.doubts) {

@@ -76,6 +76,7 @@ class Advice {
               fmt::format("mosaic remove{}{} && {}", option("name", file_.name), peer_option(peer_), alone()));
         break;
       case Kind::unnoted_earlier:
+      case Kind::unnoted_namesake:
       case Kind::earlier_in_other_file:
       case Kind::lost_page:
       case Kind::other_picture:
@@ -99,10 +100,15 @@ class Advice {
 
   void offer_endings(const char* all_pages) {
     message_ += fmt::format(", so {} stays", doubt_.other->image.text());
-    if (doubt_.kind == Kind::unnoted_earlier || doubt_.kind == Kind::other_picture) {
+    if (doubt_.kind != Kind::earlier_in_other_file && doubt_.kind != Kind::lost_page) {
       message_ += ". If that is in another folder, sync that first";
     }
-    if (!was_vouched_for_ && options_.replace) {
+    const std::string removal = command_to_remove(doubt_.other->image, file_.name, peer_);
+    if (doubt_.kind == Kind::unnoted_namesake) {
+      for (const Texts& texts : doubt_.choices) {
+        offer("this file takes its place", alone(&texts, false) + " && " + removal);
+      }
+    } else if (!was_vouched_for_ && options_.replace) {
       const char* condition = doubt_.kind == Kind::lost_page ? "the file is whole" : "this file takes its place";
       offer(fmt::format("{}{}", condition, all_pages), alone());
     }
@@ -110,7 +116,7 @@ class Advice {
       offer("its texts belong to that other file",
             Advice(doubt_, selection_, *doubt_.holder, options_, peer_).alone(&doubt_.choices.front(), false));
     }
-    offer("it is to go with its texts", command_to_remove(doubt_.other->image, file_.name, peer_));
+    offer("it is to go with its texts", removal);
   }
 
   // The user's command, for this file alone. With --replace it also says yes to whatever that would doubt.
@@ -186,6 +192,8 @@ std::string reason_for(const Doubt& doubt) {
       return "several other images have its name, and may be unrelated works";
     case Kind::unnoted_earlier:
       return "no sync has seen the earlier image of this name, which may be another folder's";
+    case Kind::unnoted_namesake:
+      return "another picture has this name, and no sync has seen which folder it is from";
     case Kind::earlier_in_other_file:
       return "another file holds the earlier image of this name, and this one may have to take over its listing";
     case Kind::lost_page:

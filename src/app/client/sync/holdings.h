@@ -82,6 +82,8 @@ struct Entry {
   std::optional<Note> note;
 
   bool is_live() const { return live.has_value(); }
+  // It is from an earlier version, the page or another program.
+  bool is_unnoted() const { return live && !note; }
   bool is_removed() const { return ending == Ending::removed; }
   // If not, it has only a note, and the listing never followed.
   bool was_listed() const { return live || ending != Ending::none; }

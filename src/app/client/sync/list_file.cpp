@@ -119,15 +119,15 @@ class FileListing {
     }
   }
 
-  // So that its rescans are known, though it was removed before any sync had noted it.
+  // So that its rescans are known, though it was removed before any sync had noted it, or before its folder moved.
   void note_removal(const Page& page, const Entries& entries) {
     for (const Entry* removed : those(entries, &Entry::is_removed)) {
       const Key key{name_, removed->key.image};
       const bool is_noted = any(now_.holdings.of(key.image), [](const Entry& one) { return one.note.has_value(); });
-      if (!removed->note && (removed->key == key || !is_noted)) {
-        Note first = note_for(*removed, false);
-        first.features_version -= key.image == page.id ? 0 : 1;
-        note(key, first);
+      if (removed->key == key ? !is_ours(*removed) : !is_noted) {
+        Note ours = note_for(*removed, removed->note && removed->note->is_withdrawn);
+        ours.features_version -= key.image == page.id ? 0 : 1;
+        note(key, ours);
       }
     }
   }
@@ -167,7 +167,7 @@ class FileListing {
       return false;
     }
     const Entries named = those(now_.holdings.named(name_), [&](const Entry& entry) {
-      return entry.is_removed() && (is_ours(entry) || !entry.note);
+      return entry.is_removed() && (is_ours(entry) || may_be_earlier_image(entry, file_));
     });
     const Entries alike = those(now_.lookalikes(file_, page), &Entry::is_removed);
     if (!continues && any(named, [&](const Entry& entry) { return std::ranges::count(alike, &entry) > 0; })) {

@@ -19,7 +19,7 @@ const Look* Looks::fetch(PeerClient& peer, ImageId image) {
   std::unique_lock lock(mutex_);
   if (!known_.contains(image)) {
     lock.unlock();
-    std::optional<Look> look = read_look(peer, image);
+    std::optional<Look> look = may_fetch_ ? read_look(peer, image) : std::nullopt;
     lock.lock();
     known_.emplace(image, std::move(look));
   }

@@ -14,6 +14,8 @@ class Looks : public Likeness {
  public:
   explicit Looks(Workers& workers) : workers_(workers), peer_(workers.options()) {}
 
+  // As if no sync had noted any. REQUIRES: it comes before all other calls.
+  void fetch_nothing() { may_fetch_ = false; }
   void add(search::ImageId image, Look look);
   // Null if no sync has noted it. It stays valid.
   const Look* fetch(PeerClient& peer, search::ImageId image);
@@ -29,6 +31,7 @@ class Looks : public Likeness {
   const Look* fetch(search::ImageId image);
 
   Workers& workers_;
+  bool may_fetch_ = true;
   std::mutex peer_mutex_;
   PeerClient peer_;
   std::mutex mutex_;

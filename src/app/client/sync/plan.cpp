@@ -54,13 +54,12 @@ class Planner {
   }
 
   void find_names_from_before_notes() {
-    const auto is_unnoted = [](const Entry& entry) { return entry.live && !entry.note; };
     for (const auto& [key, entry] : now_.holdings.all()) {
-      if (!is_unnoted(entry) || !now_.files_named(key.name).empty()) {
+      if (!entry.is_unnoted() || !now_.files_named(key.name).empty()) {
         continue;
       }
       for (const File* file : now_.holders_of(key.image)) {
-        if (!now_.run.is_alone && is_unnoted(now_.holdings.at({now_.name_of(*file), key.image}))) {
+        if (!now_.run.is_alone && now_.holdings.at({now_.name_of(*file), key.image}).is_unnoted()) {
           plan_.leftovers[now_.place_of(*file)].insert(key);
           break;
         }
@@ -167,23 +166,36 @@ class Planner {
 
   // The file that has this listing's picture or a later scan of it, or null.
   const File* file_behind(const Entry& entry) {
+    if (!entry.note) {
+      return file_behind_unnoted(entry.key.image);
+    }
     for (const File* file : now_.files_named(entry.key.name)) {
-      if (!file->pages.empty() && may_be_earlier_image(entry, *file) &&
-          (!entry.note || now_.has_page_like(*file, entry))) {
+      if (may_be_earlier_image(entry, *file) && now_.has_page_like(*file, entry)) {
         return file;
       }
     }
-    if (entry.note && !now_.is_loose(entry)) {
+    if (!now_.is_loose(entry)) {
       return nullptr;
     }
-    if (now_.is_held(entry.key.image) || !entry.note) {
-      return now_.is_held(entry.key.image) ? now_.holders_of(entry.key.image).front() : nullptr;
+    if (now_.is_held(entry.key.image)) {
+      return now_.holders_of(entry.key.image).front();
     }
     if (!held_) {
       held_ = now_.likeness.finder_among(now_.held_images());
     }
     const std::vector<ImageId> rescans = held_(entry.key.image);
     return rescans.empty() ? nullptr : now_.holders_of(rescans.front()).front();
+  }
+
+  const File* file_behind_unnoted(ImageId image) const {
+    for (const Entry* entry : now_.holdings.of(image)) {
+      for (const File* file : now_.files_named(entry->key.name)) {
+        if (file->unnoted_copies.contains(image)) {
+          return file;
+        }
+      }
+    }
+    return now_.is_held(image) ? now_.holders_of(image).front() : nullptr;
   }
 
   Situation now_;

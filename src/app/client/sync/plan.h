@@ -48,6 +48,8 @@ struct File {
   std::vector<ImageId> dropped_pages;
   // What stood for all its pages, before each was an image.
   std::optional<ImageId> former_id_of_all;
+  // The images that have or had its name, have a listing without a note, and are copies of its pages by a search.
+  std::set<ImageId> unnoted_copies;
   // Even if it is unchanged.
   bool must_be_sent = false;
   // It still holds its pictures, but nothing is written for it.
@@ -103,6 +105,7 @@ struct Doubt {
     name_column,
     name_of_several,
     unnoted_earlier,
+    unnoted_namesake,
     earlier_in_other_file,
     lost_page,
     other_picture,

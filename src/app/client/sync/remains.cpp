@@ -20,6 +20,7 @@ void RemainsFinder::read_catalogue() {
   std::set<Collection> elsewhere;
   const Holdings holdings = survey_.holdings();
   for (const auto& [key, entry] : holdings.all()) {
+    has_unnoted_ |= entry.is_unnoted();
     if (entry.note && noted_at_.contains(entry.note->place)) {
       noted_at_[entry.note->place].push_back(key);
       here.insert(entry.note->collection);
@@ -32,6 +33,9 @@ void RemainsFinder::read_catalogue() {
 
 bool RemainsFinder::leaves_nothing(PeerClient& peer, const RemovedFile& file) {
   catalogue_.get();
+  for (const std::string& name : has_unnoted_ ? file.listed_as : std::set<std::string>()) {
+    survey_.read_endings(peer, {.name = name});
+  }
   std::vector<Entry> near = survey_.named(tag_of(file.name));
   for (const ImageId image : file.images) {
     survey_.read_record(peer, image);
@@ -42,7 +46,10 @@ bool RemainsFinder::leaves_nothing(PeerClient& peer, const RemovedFile& file) {
   for (const Key key : noted_at_.at(file.place)) {
     near.push_back(survey_.at(key));
   }
-  const auto is_other = [&](const Entry& entry) { return entry.live && !file.images.contains(entry.key.image); };
+  const auto is_other = [&](const Entry& entry) {
+    return !file.images.contains(entry.key.image) &&
+           (entry.live || std::ranges::any_of(survey_.of(entry.key.image), &Entry::is_unnoted));
+  };
   if (!has_other_places_ && std::ranges::none_of(near, is_other)) {
     return true;
   }

@@ -27,11 +27,12 @@ class RemainsFinder {
   Workers& workers_;
   Looks& looks_;
   Survey survey_;
-  // It is read by the first thread that asks, and sets the two below.
+  // It is read by the first thread that asks, and sets those below.
   std::shared_future<void> catalogue_;
   std::map<Place, std::vector<Key>> noted_at_;
   // The files' collections have listings from other paths.
   bool has_other_places_ = false;
+  bool has_unnoted_ = false;
 };
 
 }  // namespace mosaic::app::client::sync

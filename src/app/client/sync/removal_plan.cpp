@@ -99,6 +99,12 @@ class RemovalPlanner {
           const bool is_unrelated = entry->note && !is_stray(*entry) && !is_like(file, *entry);
           (is_unrelated ? remains.namesakes : remains.doubtful).insert(entry->key);
         }
+        // An earlier version's rename may have left it an old name.
+        if (!entry->note || is_from(*entry, file)) {
+          for (const Entry* left : those(holdings_.of(entry->key.image), &Entry::is_unnoted)) {
+            remains.doubtful.insert(left->key);
+          }
+        }
       }
     }
     return remains;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "vision/features_format.h"
+
 namespace mosaic::app::client::sync {
 namespace {
 
@@ -11,6 +13,8 @@ constexpr size_t kMostPagesInHand = 4096;
 bool may_have_former_id(const Entry& entry) {
   return !entry.note || entry.note->features_version < vision::kFeaturesVersion;
 }
+
+bool has_unnoted_thumbnail(const Entry& entry) { return entry.is_unnoted() && !entry.live->is_withdrawn; }
 
 bool has_page(const File& file, ImageId image) { return std::ranges::count(file.pages, image, &Page::id) > 0; }
 
@@ -47,6 +51,7 @@ Scout::Scout(Selection& selection, const Run& run, const Holdings& holdings, Sur
       reader_(!run.is_vouched_for()),
       readings_(selection.files.size()) {
   for (const auto& [key, entry] : holdings.all()) {
+    has_unnoted_thumbnails_ |= has_unnoted_thumbnail(entry);
     if (!may_have_former_id(entry)) {
       synced_.insert(entry.note->collection);
     }
@@ -101,6 +106,7 @@ bool Scout::explore(BatchWorker& worker, size_t position) {
       (has_new_page && !synced_.contains(file.collection) && has_unnoted_wishes_.get())) {
     is_known |= read_former_ids(worker, position);
   }
+  find_unnoted_copies(worker, position);
   return !is_known && !has_lookalike && file.naming != Naming::shared &&
          std::ranges::none_of(others, [&](const Entry& entry) { return may_be_earlier_image(entry, file); });
 }
@@ -136,6 +142,41 @@ void Scout::read_earlier_images(BatchWorker& worker, const File& file, bool has_
     for (const Page& page : has_new_page ? std::span<const Page>() : file.pages) {
       looks_.fetch(worker.peer, page.id);
     }
+  }
+}
+
+void Scout::find_unnoted_copies(BatchWorker& worker, size_t position) {
+  File& file = selection_.files[position];
+  if (run_.no_thumbnails && has_unnoted_thumbnails_) {
+    survey_.read_endings(worker.peer, file);
+  }
+  std::set<ImageId> sought;
+  for (const Entry& entry : survey_.named(tag_of(file.name))) {
+    const ImageId image = entry.key.image;
+    const bool may_end = run_.replace && entry.is_unnoted() && !file.has_chosen_name();
+    const bool may_be_withdrawn = run_.no_thumbnails && std::ranges::any_of(survey_.of(image), has_unnoted_thumbnail);
+    if ((may_end || may_be_withdrawn) && !has_page(file, image) && std::ranges::count(file.dropped_pages, image) == 0) {
+      sought.insert(image);
+    }
+  }
+  bool is_partial = false;
+  for (auto page = file.pages.begin(); page != file.pages.end() && !sought.empty(); ++page) {
+    vision::Features features = features_of(worker, position, page->id);
+    features.thumbnail.clear();
+    const Json answer = worker.peer.call({.method = "POST",
+                                          .target = "/v1/search?k=200",
+                                          .content_type = std::string(vision::kFeaturesMediaType),
+                                          .body = vision::serialize_features(features)},
+                                         "results");
+    for (const Json& result : answer.at("results")) {
+      if (result.at("match") == "copy") {
+        file.unnoted_copies.insert(sought.extract(ImageId::parse(result.at("id").get<std::string>()).value()));
+      }
+    }
+    is_partial |= answer.at("partial") == true;
+  }
+  if (is_partial && !sought.empty()) {
+    throw Rejected("busy", "only part of the network answered which images are its earlier scans; try again");
   }
 }
 

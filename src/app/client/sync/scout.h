@@ -38,6 +38,7 @@ class Scout {
   // Returns whether there are any.
   bool read_lookalikes(BatchWorker& worker, size_t position, ImageId page);
   void read_earlier_images(BatchWorker& worker, const File& file, bool has_new_page);
+  void find_unnoted_copies(BatchWorker& worker, size_t position);
   // Returns whether the network knows any of them.
   bool read_former_ids(BatchWorker& worker, size_t position);
 
@@ -50,6 +51,7 @@ class Scout {
   std::atomic<size_t> pages_in_hand_ = 0;
   // Those that a sync has noted with this version of the features.
   std::set<Collection> synced_;
+  bool has_unnoted_thumbnails_ = false;
   // These two are worked out by the first thread that asks.
   std::shared_future<Looks::Index> watched_;
   std::shared_future<bool> has_unnoted_wishes_;

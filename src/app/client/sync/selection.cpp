@@ -160,7 +160,7 @@ void Selection::note_shared_names() {
     if (is_new) {
       continue;
     }
-    if (options_.replace && !inputs[position].optional) {
+    if (options_.replace && has_image_ending(inputs[position].path)) {
       throw std::runtime_error(printable(fmt::format(
           "{} and {} would both be named \"{}\", so one would replace the other; give each a name of its own, or "
           "publish their common folder",

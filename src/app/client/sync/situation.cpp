@@ -32,6 +32,9 @@ Situation::Situation(std::span<const File> files, Holdings holdings, const Run& 
     const NameTag name = names_.emplace_back(tag_of(file.name));
     collections_.insert(file.collection);
     named_[name].push_back(&file);
+    for (const ImageId dropped : file.dropped_pages) {
+      holders_[dropped].push_back(&file);
+    }
     for (const Page& page : file.pages) {
       wanted_.emplace(Key{name, page.id}, &file);
       holders_[page.id].push_back(&file);

@@ -12,7 +12,7 @@ namespace mosaic::app::client::sync {
 // Thread-safe.
 class Survey {
  public:
-  // The whole catalogue and all notes. It comes first.
+  // The whole catalogue, and then all notes, which alone need the token. It comes first.
   void read_catalogue(PeerClient& peer);
   // Unless it has been read.
   void read_record(PeerClient& peer, ImageId image);

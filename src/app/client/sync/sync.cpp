@@ -52,7 +52,16 @@ class Sync {
 
   void begin() {
     PeerClient peer(workers_.options());
-    survey_.read_catalogue(peer);
+    try {
+      survey_.read_catalogue(peer);
+    } catch (const CommandError& error) {
+      if (!options_.dry_run || error.code != "unauthorized") {
+        throw;
+      }
+      fmt::print(stderr, "note: without the peer's token, the plan leaves out what follows from renames and rescans\n");
+      lacks_notes_ = true;
+      looks_.fetch_nothing();
+    }
     const Holdings holdings = survey_.holdings();
     for (const auto& [key, entry] : holdings.all()) {
       run_.number = std::max(run_.number, entry.note ? entry.note->since + 1 : 0);
@@ -86,7 +95,9 @@ class Sync {
     for (size_t plans = 0; plans < kMostPlans; ++plans) {
       read_overtaken_records();
       plan_ = make_plan(selection_.files, survey_.holdings(), run_, looks_);
-      save_overwritten_texts();
+      if (!save_overwritten_texts()) {
+        continue;
+      }
       for (const Stage& stage : plan_.stages) {
         for (const Write& write : stage) {
           progress_[write.file].last_stage = &stage;
@@ -108,8 +119,17 @@ class Sync {
                       [&](BatchWorker& worker, size_t n) { survey_.read_record_again(worker.peer, images[n]); });
   }
 
-  void save_overwritten_texts() const {
+  bool has_texts_of_its_own(const Entry& page) const {
+    return std::ranges::any_of(survey_.named(page.key.name), [&](const Entry& other) {
+      return other.live && other.live->texts != page.live->texts &&
+             other.note.value_or(Note()).place == page.note.value_or(Note()).place;
+    });
+  }
+
+  // If it cannot, the files that would overwrite them fail, and it returns false.
+  bool save_overwritten_texts() {
     std::vector<UndoRow> rows;
+    std::set<size_t> positions;
     for (const Stage& stage : plan_.stages) {
       for (const Write& write : stage) {
         const File& file = selection_.files[write.file];
@@ -119,7 +139,9 @@ class Sync {
           rows.push_back({.file = std::filesystem::absolute(selection_.inputs[write.file].path).lexically_normal(),
                           .name = is_named_by_row ? name : "",
                           .image = entry.key.image,
-                          .texts = entry.live->texts});
+                          .texts = entry.live->texts,
+                          .is_for_one_page = file.pages.size() > 1 && has_texts_of_its_own(entry)});
+          positions.insert(write.file);
         }
       }
     }
@@ -127,10 +149,24 @@ class Sync {
       if (!rows.empty() && !options_.dry_run) {
         save_undo_file(rows);
       }
+      return true;
     } catch (const std::runtime_error& error) {
-      // The user has asked for the new texts, and a service may have no home that it can write to.
-      fmt::print(stderr, "note: the texts that this overwrites cannot be saved: {}\n", printable(error.what()));
+      const Rejected unsaved("bad_request", fmt::format("the texts that it would overwrite cannot be saved ({}). Set "
+                                                        "XDG_STATE_HOME to a folder that you can write to",
+                                                        as_utf8(error.what())));
+      for (const size_t position : positions) {
+        fail(position, unsaved);
+      }
+      return false;
     }
+  }
+
+  void fail(size_t position, const Rejected& rejected) {
+    if (progress_[position].is_reported) {
+      throw CommandError(rejected.code, rejected.what());
+    }
+    progress_[position].failure = rejected;
+    selection_.files[position].has_failed = true;
   }
 
   // Of replacements that race for one name, the peer leaves exactly one. Only a name that the user chose for one image
@@ -191,11 +227,7 @@ class Sync {
         survey_.note_saved(write);
       }
     } catch (const Rejected& rejected) {
-      if (progress.is_reported) {
-        throw CommandError(rejected.code, rejected.what());
-      }
-      progress.failure = rejected;
-      file.has_failed = true;
+      fail(position, rejected);
     }
     file.must_be_sent = false;
     scout_->drop_features(position);
@@ -206,6 +238,9 @@ class Sync {
     if (progress_[position].failure) {
       throw Rejected(*progress_[position].failure);
     }
+    if (lacks_notes_ && plan_.doubts.contains(position)) {
+      throw Rejected("unauthorized", "its plan depends on your private notes; set MOSAIC_TOKEN to the peer's token");
+    }
     Json result = progress_[position].outcome.describe(selection_.files[position], survey_, options_);
     if (const vision::Paging& paging = scout_->paging_of(position); paging.is_animation) {
       result.update({{"frame", paging.page}, {"frames", paging.pages}});
@@ -213,7 +248,7 @@ class Sync {
     const auto keeps = [&](Key key, const std::string& reason) {
       result["keeps"].emplace_back(describe_entry(survey_.at(key)))["reason"] = reason;
     };
-    if (const auto leftovers = plan_.leftovers.find(position); leftovers != plan_.leftovers.end()) {
+    if (const auto leftovers = plan_.leftovers.find(position); leftovers != plan_.leftovers.end() && !lacks_notes_) {
       for (const Key key : leftovers->second) {
         keeps(key, fmt::format("no file here has that name. If a rename has left it behind, run `{}`",
                                command_to_remove(key.image, survey_.at(key).live->name, workers_.options())));
@@ -238,6 +273,8 @@ class Sync {
   Workers workers_;
   Run run_;
   Survey survey_;
+  // They need the token, and a dry run does not.
+  bool lacks_notes_ = false;
   Looks looks_{workers_};
   std::optional<Scout> scout_;
   Plan plan_;

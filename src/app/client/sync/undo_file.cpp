@@ -24,15 +24,17 @@ std::string cell_of(std::string_view text) {
 
 std::string table_of(const std::vector<UndoRow>& rows) {
   const bool has_names = std::ranges::any_of(rows, [](const UndoRow& row) { return !row.name.empty(); });
-  std::string table = has_names ? "file,title,url,rights,id,listing name\n" : "file,title,url,rights,id\n";
+  std::string table = fmt::format("file,title,url,rights,id,page of{}\n", has_names ? ",listing name" : "");
   std::set<std::pair<std::filesystem::path, Texts>> seen;
   for (const UndoRow& row : rows) {
-    if (seen.emplace(row.file, row.texts).second) {
-      table += cell_of(as_utf8(row.file.string()));
+    if (row.is_for_one_page || seen.emplace(row.file, row.texts).second) {
+      const std::string file = cell_of(as_utf8(row.file.string()));
+      table += row.is_for_one_page ? "" : file;
       for (const std::string& text : row.texts) {
         table += ',' + cell_of(text);
       }
-      table += ',' + row.image.text() + (has_names ? ',' + cell_of(row.name) : "") + '\n';
+      table += ',' + row.image.text() + ',' + (row.is_for_one_page ? file : "") +
+               (has_names ? ',' + cell_of(row.name) : "") + '\n';
     }
   }
   return table;

@@ -15,6 +15,8 @@ struct UndoRow {
   std::string name;
   ImageId image;
   Texts texts;
+  // A manifest would give these texts to all the file's pages. So the file stands in a column that is not read.
+  bool is_for_one_page = false;
 };
 
 // The file is on the disk when this returns, and its path on standard error. Throws std::runtime_error.
