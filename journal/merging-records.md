@@ -51,5 +51,4 @@ Its model had only publishes and removals, and held in 1.9 million states, both 
 - Only calendars can order two sides that never met. So a removal made after its record was lost loses to a listing from a fast calendar.
 - If both sides edit one listing, the later one's texts stand whole, since a holder cannot sign a mixture. If both replace one name, it keeps both images.
 - A record keeps its keypoints against equally detailed ones from the other side.
-- By reading only: a publish that a removal has overtaken is stored whatever its stamp. A backup that catches it before the removal reaches that holder or the catalogue could later reverse the two. They overlapped, but readers saw the other order.
-- A listing whose record was lost has only its texts, in the catalogue. Without a body it cannot be restored into another network.
+- Overtaken writes and the texts of lost listings were [dealt with later](what-a-backup-catches.md).

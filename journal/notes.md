@@ -54,4 +54,4 @@ Once a shard has over 128 KiB of one kind, each page is one holder's answer. So 
 
 - A deleted note keeps 144 bytes for good, as a listing's tombstone does.
 - Notes that only lost disks held are gone until a backup is restored. The sync then treats their listings as it does those from before the upgrade.
-- A restored note yields to a later one that only the first holder has. If that was never acknowledged and its holder dies at once, the note has neither value until the restore is repeated.
+- A restored note yielded to a later one that only the first holder had. That was [fixed later](what-a-backup-catches.md).

@@ -26,7 +26,7 @@ That gave hedging and confirmation for free, and the priority of searches. Five 
 | **4 of 64 KiB, resent after 2 s** | 4.2 s, none `busy` | 29 s, none `busy` |
 
 The last row changed two things at once. It pays for each lost request with 2 s: `--mine` went from 5.4 s to 15 s on the lossy line.
-A page now rests on its holder's lease alone, without the voters' confirmation.
+That also dropped the voters' confirmation, which [had to come back](what-a-backup-catches.md).
 
 ## Cost
 

@@ -32,4 +32,4 @@ That tombstone takes a new version. One just after the listing would lose to an 
 ## What remains
 
 Two replacements may sign the same tombstone with different stamps, and holders keep the first that they get. Both outrank the listing. An overtaken statement may also lie at one holder for a moment.
-A copy of just that holder and moment, and a wrong calendar or two overlapping writes, can then merge in the other order.
+A copy of just that holder and moment, and a wrong calendar or two overlapping writes, can then merge in the other order. That was [reproduced, and such a statement is now signed lower](what-a-backup-catches.md).

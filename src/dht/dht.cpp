@@ -302,6 +302,11 @@ std::optional<Holding> Dht::holding(Key key) const {
 
 bool Dht::is_current(Key key) const { return parts_->replicas.can_answer(key); }
 
+Task<bool> Dht::confirm(Key key) {
+  Future<std::vector<Key>> confirmed = parts_->replicas.confirm({key});
+  co_return !(co_await confirmed).empty();
+}
+
 size_t Dht::holder_count(Key key) const {
   const Replica* replica = parts_->replicas.containing(key);
   return replica != nullptr ? replica->config().holder_count() : 0;

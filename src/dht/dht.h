@@ -203,6 +203,8 @@ class Dht {
   std::optional<Holding> holding(Key key) const;
   // Whether this peer's copy of the key has every acknowledged write, as its lease shows.
   bool is_current(Key key) const;
+  // Whether it has all that were acknowledged before this call, as the voters say. That holds whatever the clock did.
+  Task<bool> confirm(Key key);
   // Serving or filling, as far as this peer has a part in the key's range.
   size_t holder_count(Key key) const;
   // Higher than every version that this peer has handed out. REQUIRES: leads(key).

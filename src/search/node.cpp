@@ -1,6 +1,7 @@
 #include "search/node.h"
 
 #include "search/forks/hand_in.h"
+#include "search/notes/note_holder.h"
 #include "search/records/finisher.h"
 #include "search/records/leftover_sweep.h"
 #include "search/records/recovery_repair.h"
@@ -28,7 +29,7 @@ struct Node::Parts {
         notes(runtime.clock, dht, store, options.publisher_seed),
         finisher(runtime, dht, store, index),
         absorber(runtime, rpc, dht, store, index, finisher),
-        restorer(dht, absorber, notes),
+        restorer(dht, absorber, notes, catalogues, PublisherKey(options.publisher_seed).id()),
         backups(runtime, rpc, dht, store, repair_marks),
         recovery_repair(runtime, dht, store, index, catalogues, absorber, repair_marks),
         traces(runtime, rpc, dht, store, index, recovery_repair, repair_marks),
@@ -39,6 +40,7 @@ struct Node::Parts {
     rpc.limit_upload(options.upload_bytes_per_second);
     dht.admission().limit_upload(options.upload_bytes_per_second);
     repair_marks.also_mend_while([this](dht::Key key) { return notices.is_awaited(key); });
+    dht.reads().withhold(kNoteService, [this](dht::Key key) { return repair_marks.awaits_hand_in(key); });
     sweeping.spawn(sweep_leftovers(&runtime.clock, &dht, &store, &index));
   }
 

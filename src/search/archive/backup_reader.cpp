@@ -5,6 +5,7 @@
 #include <bit>
 #include <set>
 
+#include "dht/config.h"
 #include "dht/consensus/lineage.h"
 #include "search/hex.h"
 #include "search/records/holder_call.h"
@@ -140,11 +141,15 @@ Task<std::optional<ExportPage>> BackupReader::read_own(layout::Tag publisher, Ex
 Task<wire::ExportReply> BackupReader::serve(Request request) {
   const dht::Key key{request.key()};
   const auto is_whole = [&] {
-    return dht_.is_current(key) && !marks_.awaits_hand_in(key) &&
+    // Too few survivors can save no removal, and must still be able to copy what they have.
+    const bool awaits_removals = marks_.lacks(RepairStep::removals, key) && dht_.holder_count(key) >= dht::kMinCopies;
+    return dht_.is_current(key) && !marks_.awaits_hand_in(key) && !awaits_removals &&
            !(request.scope() == Request::SHARD && marks_.lacks(RepairStep::catalogue, key));
   };
   wire::ExportReply reply;
-  const std::optional<ExportPage> page = is_whole() ? std::optional(export_asked(request)) : std::nullopt;
+  const bool is_confirmed = co_await dht_.confirm(key);
+  const std::optional<ExportPage> page =
+      is_confirmed && is_whole() ? std::optional(export_asked(request)) : std::nullopt;
   // Reading may have revealed damage.
   if (!page || !is_whole()) {
     reply.set_route(dht_.directory().describe_route(key));

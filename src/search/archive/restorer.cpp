@@ -3,9 +3,45 @@
 #include <algorithm>
 #include <ranges>
 
+#include "search/records/catalogue_entry.h"
 #include "search/records/write_failures.h"
 
 namespace mosaic::search {
+
+namespace {
+
+struct LoneEntry {
+  ListingId listing;
+  dht::Batch entry;
+};
+
+// A live listing's catalogue entry, as it is stored without its record.
+std::optional<LoneEntry> lone_entry(const CopiedItem& item, const PublisherId& own) {
+  const dht::Entry copied = *item.entries.begin();
+  const std::optional<std::string> listed = listed_label(copied.value);
+  const std::optional<Label> label = listed ? layout::parse_label(*listed) : std::nullopt;
+  const std::optional<ImageId> id = layout::catalogue_image(copied.name);
+  const std::optional<Offer> offer = label && id ? Offer::parse(item) : std::nullopt;
+  if (!offer) {
+    return std::nullopt;
+  }
+  LoneEntry lone{.listing = {*id, layout::Slot::of(own, label->name)}};
+  layout::Slot& slot = lone.listing.slot;
+  if (!offer->statements.empty()) {
+    const auto& [name, listing] = *offer->statements.begin();
+    slot.publisher = *offer->publishers.begin();
+    add_to_catalogue(
+        lone.entry, slot,
+        {id->key, name, version_without_record(listing.rank().stamp), listing.statement.SerializeAsString()});
+    return listing.is_listing() ? std::optional(std::move(lone)) : std::nullopt;
+  }
+  // An entry from before stamps has no signature, so an edited archive could put anything into another's catalogue.
+  lone.entry.add({copied.key, layout::catalogue_name(layout::kCatalogueKind, *id, slot),
+                  version_without_record(Stamp::none), copied.value});
+  return copied.key == layout::catalogue_key(*id, slot) ? std::optional(std::move(lone)) : std::nullopt;
+}
+
+}  // namespace
 
 Task<Outcome<Absorbed>> Restorer::absorb(CopiedItem item, Time deadline) {
   if ((*item.entries.begin()).name.starts_with(layout::kNoteKind)) {
@@ -19,7 +55,31 @@ Task<Outcome<Absorbed>> Restorer::absorb(CopiedItem item, Time deadline) {
   if (!ticket) {
     co_return refusal(ticket);
   }
-  co_return co_await records_.absorb(std::move(item), deadline);
+  if (!(*item.entries.begin()).name.starts_with(layout::kCatalogueKind)) {
+    co_return co_await records_.absorb(std::move(item), deadline);
+  }
+  const Outcome<Absorbed> absorbed = co_await records_.absorb(item, deadline);
+  if (absorbed && !co_await keep_texts(std::move(item), deadline)) {
+    co_return not_saved("a listing's texts");
+  }
+  co_return absorbed;
+}
+
+// If the archive lacks the record, this is the last copy of what its publisher gave. It then shows as lost.
+Task<bool> Restorer::keep_texts(CopiedItem item, Time deadline) {
+  std::optional<LoneEntry> lone = lone_entry(item, own_);
+  if (!lone) {
+    co_return true;
+  }
+  const auto stored = co_await catalogues_.versions(std::vector(1, lone->listing), deadline);
+  if (!stored) {
+    co_return false;
+  }
+  // A replacement ends such an entry just above its version.
+  if (stored->front() >= (*lone->entry.begin()).version || counts_as_replaced({.version = stored->front()})) {
+    co_return true;
+  }
+  co_return is_saved(co_await dht_.write(std::move(lone->entry), {.deadline = deadline, .crowded = true}));
 }
 
 Task<Outcome<Absorbed>> Restorer::bring_back(CopiedItem item, const PublisherKey* key, RecordReader* reader,

@@ -3,13 +3,15 @@
 
 #include "search/notes/notes.h"
 #include "search/records/absorb.h"
+#include "search/records/catalogue.h"
 #include "search/records/record_reader.h"
 
 namespace mosaic::search {
 
 class Restorer {
  public:
-  Restorer(dht::Dht& dht, Absorber& records, Notes& notes) : dht_(dht), records_(records), notes_(notes) {}
+  Restorer(dht::Dht& dht, Absorber& records, Notes& notes, CatalogueReader& catalogues, const PublisherId& own)
+      : dht_(dht), records_(records), notes_(notes), catalogues_(catalogues), own_(own) {}
 
   // Takes any item that was exported. It costs about as much as a publish, and waits at the same door. After `busy` any
   // part may take effect, and a repeat is safe. Any other failure is for good.
@@ -19,9 +21,13 @@ class Restorer {
   Task<Outcome<Absorbed>> bring_back(CopiedItem item, const PublisherKey* key, RecordReader* reader, WriteLimit limit);
 
  private:
+  Task<bool> keep_texts(CopiedItem item, Time deadline);
+
   dht::Dht& dht_;
   Absorber& records_;
   Notes& notes_;
+  CatalogueReader& catalogues_;
+  PublisherId own_;
 };
 
 }  // namespace mosaic::search

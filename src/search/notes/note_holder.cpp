@@ -8,16 +8,15 @@ namespace {
 constexpr size_t kMaxAnswerBytes = size_t{128} * 1024;
 
 std::optional<std::string> object_to_probe(storage::DiskStore& store, const dht::Entry& probe) {
-  std::string stored_ranks;
-  bool is_outranked = false;
+  dht::Batch later;
   for (ByteReader reader(probe.value.substr(0, kMaxNotesPerMessage * sizeof(NoteOffer))); !reader.done();) {
     const auto offer = reader.read<NoteOffer>();
     const std::optional<storage::StoredValue> stored = store.get(probe.key, bytes_of(offer.name));
-    const NoteRank rank = stored ? NoteRank::of(stored->value) : NoteRank{};
-    is_outranked |= rank > offer.rank;
-    append(stored_ranks, rank);
+    if (stored && NoteRank::of(stored->value) > offer.rank && later.bytes().size() < kMaxAnswerBytes) {
+      later.add({probe.key, bytes_of(offer.name), stored->version, stored->value});
+    }
   }
-  return is_outranked ? std::optional(stored_ranks) : std::nullopt;
+  return later.empty() ? std::nullopt : std::optional(later.bytes());
 }
 
 bool keeps_order(storage::DiskStore& store, const dht::Entry& note) {

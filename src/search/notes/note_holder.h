@@ -36,7 +36,7 @@ struct NoteOffer {
 };
 
 // The first holder's guard. It refuses a note that rank and version would order differently against the stored one,
-// and gives no reason. It refuses a probe if any offer is outranked, and gives the stored rank for each.
+// and gives no reason. It refuses a probe if any offer is outranked, and gives a batch of notes that do so.
 std::optional<std::string> object_to_note(storage::DiskStore& store, const dht::Entry& entry);
 
 }  // namespace mosaic::search

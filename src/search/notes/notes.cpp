@@ -137,7 +137,15 @@ Task<Outcome<size_t>> Notes::save_together(dht::Key key, Drafts drafts, WriteLim
       co_return not_saved("the notes");
     }
     if (!asked.refusals.empty()) {
-      pass_or_yield(drafts, asked.refusals.front().reason);
+      // The first holder may be alone in having them. They keep their versions, so they override no later write.
+      const dht::Batch winners =
+          pass_or_yield(drafts, dht::Batch::parse(asked.refusals.front().reason).value_or(dht::Batch()));
+      if (!winners.empty() && !is_saved(co_await dht_.write(winners, {.deadline = limit.deadline}))) {
+        co_return not_saved("the notes");
+      }
+      for (const dht::Entry& winner : winners) {
+        drafts.erase(std::string(winner.name));
+      }
       continue;
     }
     if (!limit.is_awaited()) {
@@ -159,19 +167,17 @@ Task<Outcome<size_t>> Notes::save_together(dht::Key key, Drafts drafts, WriteLim
   co_return drafts.size();
 }
 
-void Notes::pass_or_yield(Drafts& drafts, std::string_view stored_ranks) const {
-  ByteReader reader(stored_ranks);
-  Drafts remaining;
-  for (auto& [name, draft] : drafts) {
-    if (const auto stored = reader.read<NoteRank>(); stored > NoteRank::of(draft.sealed)) {
-      if (!draft.note) {
-        continue;
-      }
-      draft.sealed = sealer_.seal(*draft.note, stored.stamp + 1);
+dht::Batch Notes::pass_or_yield(Drafts& drafts, const dht::Batch& later) const {
+  dht::Batch winners;
+  for (const dht::Entry& stored : later) {
+    const auto draft = drafts.find(std::string(stored.name));
+    if (draft != drafts.end() && draft->second.note) {
+      draft->second.sealed = sealer_.seal(*draft->second.note, NoteRank::of(stored.value).stamp + 1);
+    } else {
+      winners.add(stored);
     }
-    remaining.emplace(name, std::move(draft));
   }
-  drafts = std::move(remaining);
+  return winners;
 }
 
 Task<Outcome<NotePage>> Notes::find(std::string kind, std::string key, Time deadline) {

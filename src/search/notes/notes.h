@@ -54,7 +54,8 @@ class Notes {
   // These return how many were saved.
   Task<Outcome<size_t>> save_all(std::map<dht::Key, Drafts> shards, WriteLimit limit);
   Task<Outcome<size_t>> save_together(dht::Key key, Drafts drafts, WriteLimit limit);
-  void pass_or_yield(Drafts& drafts, std::string_view stored_ranks) const;
+  // Returns those of the later notes to which a draft must yield.
+  dht::Batch pass_or_yield(Drafts& drafts, const dht::Batch& later) const;
 
   Clock& clock_;
   dht::Dht& dht_;

@@ -63,7 +63,7 @@ void AbsorbRun::learn_from(const CatalogueEntries& catalogue) {
     item.entries.add({.name = listed_as, .version = entry.version, .value = entry.value});
     if (const std::optional<Offer> kept = Offer::parse(item); kept && !kept->statements.empty()) {
       in_catalogues_ = merge(in_catalogues_, kept->statements).statements;
-    } else if (store_.version_of(offer_.id.key, name) < entry.version) {
+    } else if (!is_without_record(entry.version) && store_.version_of(offer_.id.key, name) < entry.version) {
       heed_unsigned_entry(name, entry.value);
     }
   }
@@ -77,7 +77,13 @@ void AbsorbRun::heed_unsigned_entry(const std::string& name, std::string_view ca
     return;
   }
   const std::optional<std::string> label = listed_label(catalogue_value);
-  if (label.has_value() != offered->second.is_listing()) {
+  const auto texts_of = [](std::string_view encoded) {
+    Label texts = layout::parse_label(encoded).value_or(Label());
+    texts.thumbnail_withdrawn = false;
+    return texts;
+  };
+  if (label.has_value() != offered->second.is_listing() ||
+      (label && texts_of(*label) != texts_of(offered->second.statement.label()))) {
     ++undecided_by_catalogues_;
     offer_.statements.erase(name);
     offer_.slots.erase(name);

@@ -92,7 +92,9 @@ void take_items(const wire::CatalogueAnswer& answer, size_t shard, const Catalog
     const std::optional<ImageId> id = layout::catalogue_image(item.entry_name());
     std::optional<Label> label = layout::parse_label(item.label());
     if (id && label && (!query.name || query.items != Items::listings || *query.name == label->name)) {
-      page.items.push_back({*id, std::move(*label), dht::Version{item.version()}});
+      const dht::Version version{item.version()};
+      page.items.push_back(
+          {*id, std::move(*label), version, is_without_record(version) && query.items == Items::listings});
     }
     page.bytes += item.label().size();
     if (page.items.size() == query.limit || page.bytes >= kMaxPageBytes) {
@@ -232,7 +234,7 @@ Task<bool> CatalogueReader::find_lost(PublisherId publisher, std::span<Catalogue
   bool all_answered = true;
   dht::ReadSession session(dht_.reads(), deadline, [&](uint64_t tag, std::optional<std::string_view> answer) {
     all_answered &= answer.has_value();
-    items[tag].lost = answer && ByteReader(*answer).read<dht::Version>() < items[tag].version;
+    items[tag].lost |= answer && ByteReader(*answer).read<dht::Version>() < items[tag].version;
   });
   for (size_t i = 0; i < items.size(); ++i) {
     const CatalogueItem& item = items[i];

@@ -21,7 +21,8 @@ struct CatalogueItem {
   ImageId id;
   Label label;
   dht::Version version{};
-  // A recovery has lost its record, or set that back to before this version. See CatalogueQuery::finds_lost.
+  // A recovery has lost its record, or set that back to before this version: see CatalogueQuery::finds_lost. Or a
+  // restore has brought only its texts.
   bool lost = false;
 };
 

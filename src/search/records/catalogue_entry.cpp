@@ -1,5 +1,7 @@
 #include "search/records/catalogue_entry.h"
 
+#include <algorithm>
+
 #include "search/records/statement.h"
 
 namespace mosaic::search {
@@ -25,6 +27,12 @@ void add_to_catalogue(dht::Batch& batch, layout::Slot slot, const dht::Entry& st
   }
   batch.add({layout::catalogue_key(name->id, slot), layout::catalogue_name(layout::kCatalogueKind, name->id, slot),
              statement.version, value});
+}
+
+dht::Version version_without_record(Stamp stamp) {
+  // Even, like a ticket. Steps of 8 ms last until the year 2109.
+  constexpr uint64_t kLastStep = (uint64_t{1} << (dht::kTicketBits - 1)) - 1;
+  return dht::Version{2 * std::min(1 + (static_cast<uint64_t>(stamp) / 8), kLastStep)};
 }
 
 std::optional<std::string> listed_label(std::string_view catalogue_value) {

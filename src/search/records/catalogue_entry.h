@@ -7,11 +7,17 @@
 #include <string_view>
 
 #include "search/records/layout.h"
+#include "search/records/rank.h"
 
 namespace mosaic::search {
 
 // `statement` is an entry of the record: the slot's listing, or a tombstone that covers it. The version is the same.
 void add_to_catalogue(dht::Batch& batch, layout::Slot slot, const dht::Entry& statement);
+
+// A restore enters a listing whose record it lacks at such a version. It is below all that are handed out, so whatever
+// the record says later wins, and it grows with the stamp, so the latest texts win in any order.
+dht::Version version_without_record(Stamp stamp);
+inline bool is_without_record(dht::Version version) { return dht::epoch_of(version) == 0; }
 
 // The encoded label. Nothing if the listing was removed.
 std::optional<std::string> listed_label(std::string_view catalogue_value);

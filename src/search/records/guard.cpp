@@ -230,6 +230,21 @@ bool is_overtaken_by_merge(storage::DiskStore& store, const dht::Entry& entry, R
   return is_overtaken;
 }
 
+// An overtaken statement is never live here, but it can be for a while at another holder or in the catalogue. A backup
+// that catches it there must not reverse the two.
+std::optional<Objection> object_to_overtaken(storage::DiskStore& store, const dht::Entry& entry, Rank rank) {
+  std::optional<storage::StoredValue> later = store.get(entry.key, entry.name);
+  if (later && later->value.empty()) {
+    const layout::ParsedName name = *layout::parse_name(entry);
+    later = store.get(entry.key, layout::tombstone_name(name.id, *name.publisher));
+  }
+  const auto statement = later && later->version > entry.version ? parse_statement(later->value) : std::nullopt;
+  if (statement && Stamp{statement->stamp()} < rank.stamp) {
+    return Objection{.kind = Objection::Kind::stamp_too_high, .stamp = Stamp{statement->stamp()}};
+  }
+  return std::nullopt;
+}
+
 // A statement must outrank each of a lower version that it can end or follow, or a merge would put that back.
 std::optional<Objection> object_to_stamp(storage::DiskStore& store, const dht::Entry& entry, Rank rank) {
   const layout::ParsedName name = *layout::parse_name(entry);
@@ -317,6 +332,9 @@ std::optional<Objection> object_to(storage::DiskStore& store, const dht::Entry& 
     const bool was_carried = counts_as_replaced(rank) && !statement->has_only_after();
     is_fresh = statement->claim() != 0 || (is_fresh && !was_carried);
     objection = is_fresh ? object_to_tombstone(store, entry, *statement) : std::nullopt;
+  }
+  if (!objection && is_fresh) {
+    objection = object_to_overtaken(store, entry, rank);
   }
   return !objection && (is_fresh || was_merged) ? object_to_stamp(store, entry, rank) : objection;
 }

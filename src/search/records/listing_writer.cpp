@@ -43,15 +43,19 @@ Task<Outcome<dht::Version>> ListingWriter::announce(PublishJob* job) {
 
 Task<dht::WriteResult> ListingWriter::send(PublishJob* job, dht::Version version) {
   job->ended_by = {};
-  for (;;) {
+  for (std::optional<Stamp> overtaken_at;;) {
     dht::WriteResult result = co_await dht_.write(
-        sign(*job, version), {.deadline = job->limit.deadline, .only_in_epoch = dht::epoch_of(version)});
+        sign(*job, version, overtaken_at), {.deadline = job->limit.deadline, .only_in_epoch = dht::epoch_of(version)});
     if (result.refusals.empty()) {
       co_return result;
     }
     Objection objection = Objection::parse(result.refusals.front().reason);
     job->stamp = std::max(job->stamp, objection.stamp);
-    if (objection.kind != Objection::Kind::ended && objection.kind != Objection::Kind::stamp_too_low) {
+    if (objection.kind == Objection::Kind::stamp_too_high) {
+      overtaken_at = objection.stamp;
+    } else if (objection.kind == Objection::Kind::stamp_too_low) {
+      overtaken_at.reset();
+    } else if (objection.kind != Objection::Kind::ended) {
       co_return result;
     }
     // With a new version it would undo a removal that has overtaken it. After a stamp that was too low, which may have
@@ -93,12 +97,14 @@ Task<ListingWriter::Renewal> ListingWriter::renew(ImageId id, std::string name, 
   co_return job.stored.version == dht::Version::none ? Renewal::not_live : Renewal::failed;
 }
 
-dht::Batch ListingWriter::sign(PublishJob& job, dht::Version version) const {
+dht::Batch ListingWriter::sign(PublishJob& job, dht::Version version, std::optional<Stamp> overtaken_at) const {
   const Stamp latest = std::max({job.stamp, job.stored.rank.stamp, job.legacy.latest_stamp});
   const bool renews = job.purpose == PublishJob::Purpose::renew;
   // A renewal says nothing new, so another fork's edit should outrank it.
   job.stamp = renews ? just_after(latest) : stamp_after(latest, clock_);
   NewListing listing = job.listing(version);
+  listing.stamp = overtaken_at.value_or(listing.stamp);
+  listing.withdrawal_stamp = std::min(listing.withdrawal_stamp, listing.stamp);
   listing.replaces = tombstones_of(job);
   dht::Batch statements;
   add_listing(statements, key_, job.record, version, listing);

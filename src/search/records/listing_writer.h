@@ -22,8 +22,8 @@ class ListingWriter {
   Task<Renewal> renew(ImageId id, std::string name, ImageId rival, WriteLimit limit);
 
  private:
-  // Sets the job's stamp and catalogue entry too.
-  dht::Batch sign(PublishJob& job, dht::Version version) const;
+  // Sets the job's stamp and catalogue entry too. `overtaken_at` is the stamp of a statement with a higher version.
+  dht::Batch sign(PublishJob& job, dht::Version version, std::optional<Stamp> overtaken_at) const;
   // For the listing to carry, in case this peer fails.
   dht::Batch tombstones_of(const PublishJob& job) const;
 

@@ -131,7 +131,11 @@ dht::Batch Names::first_tombstones(const std::string& name, const Namesakes& nam
                                    const NewTombstone& tombstone) const {
   dht::Batch tombstones;
   for (const auto& [id, version] : namesakes.versions | std::views::take(kTombstonesAtOnce)) {
-    add_tombstone(tombstones, key_, id, dht::just_after(version), name, tombstone);
+    NewTombstone own = tombstone;
+    if (const auto lower = namesakes.overtaken_at.find(id.key); lower != namesakes.overtaken_at.end()) {
+      own.stamp = lower->second;
+    }
+    add_tombstone(tombstones, key_, id, dht::just_after(version), name, own);
   }
   return tombstones;
 }
@@ -142,6 +146,10 @@ Task<dht::WriteResult> Names::end(std::string name, Namesakes namesakes, NewTomb
   auto& left = namesakes.versions;
   while (!left.empty() && is_saved(result)) {
     result = co_await save_tombstones(&dht_, first_tombstones(name, namesakes, tombstone), options);
+    namesakes.overtaken_at = stamps_of_overtakers(result);
+    if (!namesakes.overtaken_at.empty()) {
+      result = co_await save_tombstones(&dht_, first_tombstones(name, namesakes, tombstone), options);
+    }
     left.erase(left.begin(), std::ranges::next(left.begin(), kTombstonesAtOnce, left.end()));
   }
   co_return result;
@@ -203,6 +211,17 @@ Task<std::optional<OwnListing>> Names::read_last(std::string name, ImageId id, d
   }
   listing.rank.stamp = std::max(listing.rank.stamp, record->own.latest_stamp());
   co_return listing;
+}
+
+std::map<dht::Key, Stamp> stamps_of_overtakers(const dht::WriteResult& result) {
+  std::map<dht::Key, Stamp> stamps;
+  for (const dht::Refusal& refused : result.refusals) {
+    if (const Objection objection = Objection::parse(refused.reason);
+        objection.kind == Objection::Kind::stamp_too_high) {
+      stamps[refused.key] = objection.stamp;
+    }
+  }
+  return stamps;
 }
 
 Task<dht::WriteResult> save_tombstones(dht::Dht* dht, dht::Batch tombstones, dht::WriteOptions options) {

@@ -26,6 +26,8 @@ struct Namesakes {
   dht::Version claim = dht::Version::none;
   // False if the catalogue has only intents.
   bool any_in_catalogue = false;
+  // The stamps for those tombstones that are known to have been overtaken.
+  std::map<dht::Key, Stamp> overtaken_at;
 };
 
 // What a replacement takes over.
@@ -91,6 +93,9 @@ class Names {
   CatalogueReader& catalogues_;
   const PublisherKey& key_;
 };
+
+// For each key that was refused with `stamp_too_high`.
+std::map<dht::Key, Stamp> stamps_of_overtakers(const dht::WriteResult& result);
 
 // Saves tombstones of named listings, and then takes those out of their catalogue, unless one was refused.
 Task<dht::WriteResult> save_tombstones(dht::Dht* dht, dht::Batch tombstones, dht::WriteOptions options);

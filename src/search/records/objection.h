@@ -39,6 +39,8 @@ struct Objection {
     stamp_too_low = 'p',
     // The write would cost its publisher its place among the image's others. Send its seniority along.
     loses_seniority = 'y',
+    // It outranks the statement that has overtaken it. Keep the version, and sign it with that one's stamp.
+    stamp_too_high = 'h',
     // The image's postings are filed already, and nobody would find those left behind. Send that filing.
     filing_stays = 'a',
     // The image keeps its geometry. Send that, with a new version.
@@ -65,7 +67,7 @@ struct Objection {
   // is none. With `loses_seniority` it has only the origin of the publisher's oldest.
   OwnListing listing;
   KeptThumbnail thumbnail;
-  // The next try must have a later one.
+  // The next try must have a later one, or this one after `stamp_too_high`.
   Stamp stamp = Stamp::none;
   // With `ended`: that removal's one entry.
   dht::Batch tombstone;

@@ -119,6 +119,7 @@ std::optional<Failure> PublishJob::meet(Objection objection) {
     case Objection::Kind::edited_since:
     case Objection::Kind::unread:
     case Objection::Kind::stamp_too_low:
+    case Objection::Kind::stamp_too_high:
       return std::nullopt;
     case Objection::Kind::removed:
       return just_removed();

@@ -179,12 +179,18 @@ Task<Outcome<dht::Batch>> Remover::save_tombstone(Target target, Stamp latest, R
       co_return abandoned();
     }
     dht::Batch tombstone;
-    add_tombstone(tombstone, key_, target.id, as_replaced ? dht::just_after(*version) : *version, target.name,
-                  {.stamp = stamp_after(latest, clock_),
-                   .only_after = target.only_at,
-                   .reading = target.with_namesakes ? std::nullopt : std::optional(*reading)});
-    const dht::WriteResult result =
-        co_await dht_.write(tombstone, {.deadline = limit.deadline, .only_in_epoch = dht::epoch_of(*version)});
+    const auto send = [&](Stamp stamp) {
+      tombstone = {};
+      add_tombstone(tombstone, key_, target.id, as_replaced ? dht::just_after(*version) : *version, target.name,
+                    {.stamp = stamp,
+                     .only_after = target.only_at,
+                     .reading = target.with_namesakes ? std::nullopt : std::optional(*reading)});
+      return dht_.write(tombstone, {.deadline = limit.deadline, .only_in_epoch = dht::epoch_of(*version)});
+    };
+    dht::WriteResult result = co_await send(stamp_after(latest, clock_));
+    if (const std::map<dht::Key, Stamp> lower = stamps_of_overtakers(result); !lower.empty()) {
+      result = co_await send(lower.begin()->second);
+    }
     if (is_saved(result)) {
       co_return tombstone;
     }
@@ -196,6 +202,7 @@ Task<Outcome<dht::Batch>> Remover::save_tombstone(Target target, Stamp latest, R
     switch (objection.kind) {
       case Objection::Kind::edited_since:
       case Objection::Kind::stamp_too_low:
+      case Objection::Kind::stamp_too_high:
         break;
       case Objection::Kind::removed:
         as_replaced = false;

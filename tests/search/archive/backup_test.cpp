@@ -1,4 +1,6 @@
+#include "dht/common_wire.h"
 #include "dht/directory/directory.h"
+#include "search/forks/forks.pb.h"
 #include "tests/search/archive/backed_up_network.h"
 
 namespace mosaic::search {
@@ -202,6 +204,49 @@ TEST(Backup, OfOnePublisherWaitsForARebuiltCatalogue) {
   EXPECT_EQ(page->items.size(), 2);
 }
 
+TEST(Backup, TakesNoPageFromAHolderWhoseClockStoodStill) {
+  BackedUpNetwork network;
+  const dht::Key key = id_of(picture(1)).key;
+  const size_t frozen = network.holders_of({key}).back();
+  simulated::Host& host = network.world.host(frozen);
+  network.world.fabric().isolate(host.address());
+  host.clock().pause();
+  host.clock().set_drift(-0.9999);
+  network.add(1, {});
+  host.clock().set_drift(0);
+  host.clock().resume();
+  ASSERT_TRUE(network.node(frozen).dht().is_current(key));
+
+  // Each begins with a holder of its own choice.
+  std::vector<Task<Outcome<BackupPage>>> reads;
+  while (reads.size() < 20) {
+    const BackupQuery query{.part = static_cast<uint64_t>(key) >> 60, .after = to_hex(bytes_of(key))};
+    reads.push_back(network.node(frozen).backups().read(query, network.in(5s, frozen)));
+  }
+  for (const Outcome<BackupPage>& page : network.world.run(when_all(host.clock(), std::move(reads)))) {
+    ASSERT_FALSE(page) << "it has " << page->items.size() << " items";
+  }
+}
+
+TEST(Backup, AndNotesAreBusyWhileAHandInIsAwaited) {
+  BackedUpNetwork network;
+  const auto reads_notes = [&] {
+    return static_cast<bool>(network.world.run(network.node(kOurs).notes().find("kind", "key", network.in(2s, kOurs))));
+  };
+  wire::HandInNotice notice;
+  *notice.add_ranges() = dht::to_wire(dht::Range());
+  for (size_t holder = 0; holder < RecordNetwork::kHolders; ++holder) {
+    ASSERT_TRUE(network.world.run(network.node(kTheirs).rpc().call(network.node(holder).dht().self().contact(),
+                                                                   {60, transport::Priority::control},
+                                                                   notice.SerializeAsString(), {.timeout = 1s})));
+  }
+  EXPECT_FALSE(reads_notes());
+  EXPECT_FALSE(network.try_to_back_up());
+  EXPECT_FALSE(network.try_to_back_up(network.node(kOurs).publisher().id()));
+  network.world.run_for(30s);
+  EXPECT_TRUE(reads_notes() && network.try_to_back_up());
+}
+
 // The holders of an image's record die. Its catalogue entry and the postings outlive them.
 class LostRecord : public testing::Test {
  protected:
@@ -246,6 +291,88 @@ TEST_F(LostRecord, IsRestored) {
   EXPECT_EQ(network.texts(number), Texts{name + "=old"});
   EXPECT_EQ(network.thumbnail(number), "thumbnail");
   EXPECT_TRUE(network.finds(number));
+}
+
+TEST_F(LostRecord, LeavesItsTextsToANewNetworkUntilItsRecordFollows) {
+  network.world.run_for(1s);
+  network.edit(number, {.name = name, .title = "later"});
+  network.kill(doomed);
+  network.recover_without(doomed);
+  network.world.run_for(2min);
+  BackedUpNetwork fresh(2);
+  fresh.restore(network.back_up());
+  ASSERT_EQ(fresh.catalogue(), Texts{name + "=later"});
+  EXPECT_TRUE(fresh.list(kOurs).front().lost);
+
+  fresh.restore(backup);
+  EXPECT_EQ(fresh.texts(number), Texts{name + "=later"});
+  EXPECT_FALSE(fresh.list(kOurs).at(0).lost);
+  EXPECT_TRUE(fresh.finds(number));
+}
+
+Backup without_records(Backup backup) {
+  std::erase_if(backup, [](const CopiedItem& item) { return (*item.entries.begin()).name[0] == layout::kListingKind; });
+  return backup;
+}
+
+TEST(LostTexts, MergeInAnyOrderAndUndoNoWrite) {
+  BackedUpNetwork old;
+  std::vector<Backup> backups;
+  for (const char* title : {"first", "second", "third"}) {
+    for (uint32_t number = 1; number <= 5; ++number) {
+      old.add(number, {.name = std::to_string(number), .title = title});
+    }
+    backups.push_back(without_records(old.back_up()));
+    old.world.run_for(1s);
+  }
+  BackedUpNetwork fresh(2);
+  fresh.world.run_for(1min);
+  fresh.end(2);
+  fresh.restore(backups[1]);
+  fresh.restore(backups[0]);
+  EXPECT_EQ(fresh.catalogue(), Texts({"1=second", "3=second", "4=second", "5=second"}));
+  ASSERT_TRUE(fresh.world.run(fresh.node(kOurs).publisher().remove_named("3", fresh.soon())));
+  ASSERT_TRUE(fresh.replace(kOurs, picture(6), {.name = "4", .title = "rescan"}));
+  fresh.add(5, {.name = "5", .title = "again"});
+  fresh.restore(backups[2]);
+  EXPECT_EQ(fresh.catalogue(), Texts({"1=third", "4=rescan", "5=again"}));
+}
+
+// As the releases before stamps stored it.
+CopiedItem unsigned_catalogue_entry() {
+  const ImageId id = id_of(picture(1));
+  const auto slot = layout::Slot::of(PublisherKey(RecordNetwork::kOurKey).id(), "a");
+  CopiedItem item;
+  item.entries.add({layout::catalogue_key(id, slot), layout::catalogue_name(layout::kCatalogueKind, id, slot),
+                    dht::Version{uint64_t{1} << dht::kTicketBits},
+                    '\1' + layout::encode_label({.name = "a", .title = "old"})});
+  return item;
+}
+
+TEST(LostTexts, FromBeforeStampsYieldToNoOthersOfThatTime) {
+  BackedUpNetwork network;
+  network.world.run(network.node(kOurs).dht().write(unsigned_catalogue_entry().entries, {.deadline = network.soon()}));
+  const auto restore_with = [&](const std::string& title) {
+    const NewRecord record = NewRecord::of(picture(1));
+    CopiedItem item;
+    record.add_to(item.entries, dht::Version{2});
+    add_listing(item.entries, PublisherKey(RecordNetwork::kOurKey), record, dht::Version{2},
+                {.label = {.name = "a", .title = title}});
+    return network.restore({item});
+  };
+  EXPECT_EQ(restore_with("older").undecided, 1);
+  EXPECT_EQ(network.catalogue(), Texts{"a=old"});
+  restore_with("old");
+  EXPECT_EQ(network.texts(1), Texts{"a=old"});
+}
+
+TEST(LostTexts, WithoutASignatureAreRestoredOnlyByTheirPublisher) {
+  BackedUpNetwork network;
+  const CopiedItem item = unsigned_catalogue_entry();
+  network.restore({item});
+  EXPECT_EQ(network.catalogue(), Texts());
+  ASSERT_TRUE(network.world.run(network.node(kOurs).restorer().absorb(item, network.soon())));
+  EXPECT_EQ(network.catalogue(), Texts{"a=old"});
 }
 
 TEST_F(LostRecord, StaysRemovedIfTheCatalogueKnowsOfARemovalById) {

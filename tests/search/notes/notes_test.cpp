@@ -84,6 +84,15 @@ TEST(Notes, OfOneShardMayTakeManyMessages) {
   }
   network.put(kOurs, values);
   EXPECT_TRUE(network.notes_at() == values);
+
+  const dht::Batch backup = network.backup();
+  network.world.host(kOurs).clock().set_calendar_error(-1h);
+  for (auto& [key, value] : values) {
+    value.front() = 'w';
+  }
+  network.put(kOurs, values);
+  EXPECT_EQ(network.absorb(backup), 0);
+  EXPECT_TRUE(network.notes_at() == values);
 }
 
 TEST(Notes, ThatCannotBeReadAreBusyAndNotMissing) {
@@ -163,6 +172,23 @@ TEST(Notes, ThatAreSavedDuringARestoreStand) {
     EXPECT_EQ(network.world.run(when_all(network.world.clock(), std::move(racers))), std::vector(2, true));
   }
   EXPECT_EQ(network.notes_at(), expected);
+}
+
+TEST(Notes, ToWhichARestoreYieldsOutliveTheFirstHolder) {
+  NoteNetwork network;
+  const dht::Batch restored = entry_of({kKind, "a", "restored"}, RecordNetwork::kOurKey, 1);
+  const dht::Batch sealed = entry_of({kKind, "a", "unacknowledged"}, RecordNetwork::kOurKey, 2);
+  dht::Entry entry = *sealed.begin();
+  const size_t first_holder = network.holders_of({entry.key}).front();
+  entry.version = network.node(first_holder).dht().next_version(entry.key);
+  dht::Batch unacknowledged;
+  unacknowledged.add(entry);
+  ASSERT_TRUE(network.node(first_holder).store().apply(unacknowledged));
+
+  EXPECT_EQ(network.absorb(restored), 0);
+  network.crash(first_holder);
+  network.world.run_for(10s);
+  EXPECT_EQ(network.notes_at(), Values({{"a", "unacknowledged"}}));
 }
 
 TEST(Notes, ThatTheirPublisherDidNotSignAreRefused) {

@@ -1,0 +1,109 @@
+// A write that another has overtaken may lie in the catalogue for a moment. A backup of that moment must change
+// nothing.
+#include "dht/consensus/lineage.h"
+#include "tests/search/archive/backed_up_network.h"
+
+namespace mosaic::search {
+namespace {
+
+constexpr size_t kDistant = RecordNetwork::kOurs;
+
+enum class Write : uint8_t { publish, remove, replace };
+
+class OvertakenWrite : public testing::Test {
+ protected:
+  // The distant peer's writes are overtaken, and the near one's are slow to reach the catalogue.
+  OvertakenWrite() {
+    while (keepers.contains(near)) {
+      ++near;
+    }
+    world.fabric().set_links([this](Address from, Address to) {
+      const auto address = [this](size_t peer) { return world.host(peer).address(); };
+      if (from == address(near) && std::ranges::count(keepers, to, address) > 0 && stored_version() != version_before) {
+        return simulated::Link{.delay = 300ms};
+      }
+      return to == address(kDistant) ? simulated::Link{.delay = 60ms} : simulated::Link();
+    });
+  }
+
+  std::optional<dht::Version> stored_version() {
+    return network.node(record_holder).store().version_of(id.key, layout::slot_name(layout::kListingKind, id, slot));
+  }
+
+  Task<> write(Write kind, size_t peer, uint32_t number, Duration wait) {
+    co_await Sleep(world.clock(), wait);
+    Publisher& publisher = network.node(peer).publisher();
+    const ListingEdit edit{.name = "a"};
+    const Time deadline = network.in(10s, peer);
+    bool is_saved = false;
+    if (kind == Write::publish) {
+      is_saved = static_cast<bool>(co_await publisher.publish(picture(number), edit, deadline));
+    } else if (kind == Write::remove) {
+      is_saved = static_cast<bool>(co_await publisher.remove(id_of(picture(number)), edit.name, deadline));
+    } else {
+      is_saved = static_cast<bool>(co_await publisher.replace(picture(number + 1000), edit, deadline));
+    }
+    EXPECT_TRUE(is_saved);
+  }
+
+  // All that a page of the catalogue could have had meanwhile.
+  Backup race(Write distant_write, Write near_write, uint32_t number, Duration lead) {
+    id = id_of(picture(number));
+    record_holder = network.holders_of(id).front();
+    version_before = stored_version();
+    TaskScope racers;
+    racers.spawn(write(distant_write, kDistant, number, 500ms - lead));
+    racers.spawn(write(near_write, near, number, 500ms));
+    const std::string name = layout::catalogue_name(layout::kCatalogueKind, id, slot);
+    Node& holder = network.node(keeper);
+    Backup caught;
+    while (racers.size() > 0) {
+      world.run_for(5ms);
+      for (CopiedItem& item :
+           export_page(holder.store(), holder.dht().lineage().digest(), {shard, name}, shard, 1).items) {
+        if (caught.empty() || caught.back().entries.bytes() != item.entries.bytes()) {
+          caught.push_back(std::move(item));
+        }
+      }
+    }
+    return caught;
+  }
+
+  void expect_restores_to_change_nothing(Write distant_write, Write near_write) {
+    uint32_t number = 0;
+    for (Duration lead = -100ms; lead <= 400ms; lead += 20ms) {
+      while (std::ranges::any_of(network.holders_of(id_of(picture(++number))),
+                                 [this](size_t any) { return keepers.contains(any); })) {
+      }
+      // So the body stays.
+      ASSERT_TRUE(network.publish(RecordNetwork::kTheirs, picture(number)));
+      if (distant_write != Write::publish) {
+        network.add(number, {.name = "a"});
+      }
+      const Backup caught = race(distant_write, near_write, number, lead);
+      const BackedUpNetwork::Texts before = network.texts(number);
+      EXPECT_EQ(network.restore(caught).taken, 0) << lead / 1ms;
+      EXPECT_EQ(network.texts(number), before) << lead / 1ms;
+    }
+  }
+
+  BackedUpNetwork network{1, 9};
+  simulated::World& world = network.world;
+  const layout::Slot slot = layout::Slot::of(network.node(kDistant).publisher().id(), "a");
+  const dht::Key shard = layout::catalogue_key({}, slot);
+  const size_t keeper = network.holders_of({shard}).front();
+  const std::set<size_t> keepers = network.holders(shard);
+  size_t near = 0;
+  // Of the race that is under way. Its intents go before the record changes, and are not slowed.
+  ImageId id;
+  size_t record_holder = 0;
+  std::optional<dht::Version> version_before;
+};
+
+TEST_F(OvertakenWrite, APublishUndoesNoRemoval) { expect_restores_to_change_nothing(Write::publish, Write::remove); }
+TEST_F(OvertakenWrite, APublishOutranksNoOther) { expect_restores_to_change_nothing(Write::publish, Write::publish); }
+TEST_F(OvertakenWrite, ARemovalEndsNoPublish) { expect_restores_to_change_nothing(Write::remove, Write::publish); }
+TEST_F(OvertakenWrite, AReplacementEndsNoPublish) { expect_restores_to_change_nothing(Write::replace, Write::publish); }
+
+}  // namespace
+}  // namespace mosaic::search
