@@ -90,6 +90,9 @@ def test_recover_rebuilds_ranges_that_still_answer_reads_but_can_decide_nothing(
         return {answer.status for answer in answers} == {200}
 
     assert until(takes_publishes, 30)
+    # A rebuilt range answers `partial` until it is whole.
+    assert not first.tally(saved)["missing"]
+    assert until(lambda: is_settled([first, second, *everybody[4:]]), 60)
     assert first.tally(saved) == {"found": 20}
 
 

@@ -66,7 +66,10 @@ def test_an_old_copy_undoes_no_removal_that_a_catalogue_has_kept(site):
     listed = {listing["id"] for listing in newer.catalogue()}
     # The rest lost their catalogue entries too.
     require(len(listed) < len(saved), "some removals were kept")
-    assert {saved[number] for number in found(newer, saved)} == listed
+    # The old copy may have an entry, but not the record.
+    lost = {listing["id"] for listing in newer.catalogue() if listing.get("lost")}
+    assert {saved[number] for number in found(newer, saved)} == listed - lost
+    assert not any(map(newer.has, lost))
     kept = {number for number in saved if newer.catalogue(name=f"n{number}", removed=True)}
     assert len(kept) + len(listed) == len(saved)
     assert remove_by_name(newer, saved) <= {200, 404}
