@@ -25,8 +25,8 @@ later ones. All of those after 733fc8e are part of b5476f6.
 | --- | --- |
 | bugs | [one file for each](bugs), with its cause, its fix and what failed on the way; [what the fixes cost](cost-of-the-fixes.md); [the tests that changed with them](changed-tests.md); [wider checks](wider-checks.md); [the long checks after the fixes](long-checks-after-the-fixes.md); [thirty doubts about the promises](doubts-about-the-promises.md) |
 | start here | [the first working version](first-working-version.md), [the figures of 0.4.0](figures-of-0.4.0.md) |
-| losing nothing | [a floor of two machines](floor.md), [dating copies without a calendar](network-clock.md), [stamps](stamps.md), [judging tombstones](judging-tombstones.md), [merging records](merging-records.md), [online backups](online-backups.md), [hand-ins](hand-ins.md), [mending](mending.md), [whom `recover` calls](whom-recover-calls.md) |
-| not guessing | [a sync as a plan](sync-as-a-plan.md), [notes](notes.md), [what the page sends](page-writes.md), [pictures that were passed over](pictures-passed-over.md), [room for listings](room-for-listings.md) |
+| losing nothing | [a floor of two machines](floor.md), [dating copies without a calendar](network-clock.md), [stamps](stamps.md), [judging tombstones](judging-tombstones.md), [merging records](merging-records.md), [online backups](online-backups.md), [what a backup catches](what-a-backup-catches.md), [hand-ins](hand-ins.md), [mending](mending.md), [whom `recover` calls](whom-recover-calls.md) |
+| not guessing | [a sync as a plan](sync-as-a-plan.md), [the first sync after an upgrade](sync-after-an-upgrade.md), [notes](notes.md), [what the page sends](page-writes.md), [pictures that were passed over](pictures-passed-over.md), [room for listings](room-for-listings.md) |
 | what a peer runs on | [one kernel is one machine](one-kernel-is-one-machine.md), [strangers must reach a holder](strangers-must-reach-a-holder.md), [naming another version](naming-another-version.md), [what the kernel promises](what-the-kernel-promises.md) |
 | transport | [one datagram RPC](transport.md), [detours round broken paths](detours.md), [cheap messages](cheap-messages.md), [an idle peer's upkeep](upkeep.md) |
 | replication | [write to all, read from one](replication.md), [what a write waits for](wide-writes.md), [hubs](hubs.md), [one layer retries writes](write-retries.md), [repair](repair.md), [leaving](leaving.md) |

@@ -251,16 +251,34 @@ One changed with [a region on a blank page](bugs/region-of-a-plain-sheet.md), so
 | --- | --- | --- |
 | `test_a_small_picture_on_a_plain_sheet…` | In a document it names the blank page with `--page`, where the search had to choose it. | **Looser**, like the fix: the grain of a scanned page would be chosen too. |
 
+## From 96fc6b6 on
+
+A model that had not written them read the changed tests of the sync, the write path, backups, the floor and the simulator's checker. Those of mending and hand-ins, and the changed HTTP tests, had no such reader.
+These are looser than before, or assert something else:
+
+| test | change | why |
+| --- | --- | --- |
+| `PartialRestore.*` and `RestoreBesideLatecomers.*`, seven expected failures | They require the newer folders to win | Putting folders back is not fixed, but replaced by [a merge](online-backups.md), which `test_backups.py` tests on the same folders |
+| `LatecomerAhead.WouldNotBeShutOut…`, `Invitations.WouldKeepASmallRecovery…` | Now `ShutOutSurvivor.*` and `LateRecovery.*`, which require no loss | The survivor is still shut out, and [hands in](hand-ins.md) its records |
+| `Spread.OldCopiesOnFullDisks…` | A forgotten entry may stay in a lone copy | Such a copy is [no longer pruned](floor.md). The tests of pruning went with their code |
+| four tests of twins that move | Texts stay with the names | Inodes are [no longer followed](sync-as-a-plan.md) |
+| many tests of syncs | They require a doubt, paste its advice, and then require the old result | The sync no longer guesses |
+| four sound sheets in `test_manifest_encodings.py`, and the mistyped row | They need `--only-encoding`, and the row takes its neighbour along | The bytes fit both readings |
+| two real-peer tests of an edit that outlives a replacement | They require one listing | That now takes a `busy` replacement, which only simulated tests stage |
+| `test_recover_rebuilds_ranges_that_still_answer_reads…` | It allows `partial` until the network is healthy, and no miss at any time | Rebuilt ranges [mend](mending.md) |
+| `test_an_old_copy_undoes_no_removal…` | A listed image must be found unless it is marked `lost`, and must then have no record | An old copy can have the entry without the record |
+| the simulator's checker | In a run with a fork it excuses some leftover postings, and checks less of the rebuilt ranges while the fork lasts | Two sides really do disagree then |
+
+One commit overwrote `test_machines.py`, and with it eight unrelated tests. The reader found that, and they are back.
+
 ## Known issues without an expected failure
 
-Every expected failure names a file of [the bugs](bugs). All have a line in the README, except the two of [the transport's missing window](bugs/K27-loosened-tests.md), which the layer of writes hides from users.
-These parts of the README's known issues have no expected failure:
+Every expected failure names a file of [the bugs](bugs). All have a line in the [known issues](../docs/known-issues.md), except the two of [the transport's missing window](bugs/K27-loosened-tests.md), which the layer of writes hides from users.
+These known issues have no expected failure:
 
 | known issue | test |
 | --- | --- |
 | [a few distant racers](bugs/few-distant-racers-are-busy.md) that each need a turn | Only dozens of racers, and two with `unless_removed`, have one. |
-| [catalogue entries that wait for postings](bugs/repair-fills-disks.md) after a `recover` | None. The tester's script watched a step that has been removed. |
-| [an old lone copy](bugs/old-lone-copy-is-erased-before-its-fill.md) in a range with no serving holder | None. It is known from reading. |
 | a large network's copies after a partition | None, since it [was never reproduced](bugs/K14-audits-after-a-partition.md). |
-| [a file with two names](bugs/sync-under-the-other-name-forgets-a-removal.md) whose folder has moved | Only the case of a manifest has one. |
 | [both sides stuck](bugs/restart-revives-an-unfinished-recover.md) after an unfinished `recover` | None. It is known from reading. |
+| all under "Answers can be wrong", "Collections" and "Routers", and a slow machine with most votes | None. Testers found them last, several only by reading. |
