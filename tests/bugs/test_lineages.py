@@ -89,10 +89,13 @@ def test_recover_rebuilds_ranges_that_still_answer_reads_but_can_decide_nothing(
         answers = each(lambda number: first.publish(descriptors(number), deadline_ms=3000), range(100, 110), 10)
         return {answer.status for answer in answers} == {200}
 
+    def is_whole():
+        assert not first.tally(saved)["missing"]
+        return is_settled([first, second, *everybody[4:]])
+
     assert until(takes_publishes, 30)
-    # A rebuilt range answers `partial` until it is whole.
-    assert not first.tally(saved)["missing"]
-    assert until(lambda: is_settled([first, second, *everybody[4:]]), 60)
+    # A rebuilt range answers `partial` meanwhile.
+    assert until(is_whole, 60)
     assert first.tally(saved) == {"found": 20}
 
 

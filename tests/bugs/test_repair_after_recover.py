@@ -52,6 +52,7 @@ def test_an_old_copy_undoes_no_removal_that_a_catalogue_has_kept(site):
     *others, away = peers = site.found(7)
     saved = away.save_numbered(range(100))
     settle(peers)
+    held = [view["range"].split("/") for view in ranges(peers) if away.address in view["serving"]]
     away.kill()
     require(until(lambda: away.address not in str(ranges(others)), 90), "it was never dropped")
     time.sleep(3)
@@ -69,7 +70,10 @@ def test_an_old_copy_undoes_no_removal_that_a_catalogue_has_kept(site):
     # The old copy may have an entry, but not the record.
     lost = {listing["id"] for listing in newer.catalogue() if listing.get("lost")}
     assert {saved[number] for number in found(newer, saved)} == listed - lost
-    assert not any(map(newer.has, lost))
+    for image_id in lost:
+        key = int.from_bytes(bytes.fromhex(image_id[:16]), "little")
+        assert not newer.has(image_id)
+        assert all((key ^ int(first, 16)) >> (64 - int(depth)) for first, depth in held), "the old copy had it"
     kept = {number for number in saved if newer.catalogue(name=f"n{number}", removed=True)}
     assert len(kept) + len(listed) == len(saved)
     assert remove_by_name(newer, saved) <= {200, 404}
