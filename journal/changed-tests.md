@@ -266,7 +266,7 @@ These are looser than before, or assert something else:
 | four sound sheets in `test_manifest_encodings.py`, and the mistyped row | They need `--only-encoding`, and the row takes its neighbour along | The bytes fit both readings |
 | two real-peer tests of an edit that outlives a replacement | They require one listing | That now takes a `busy` replacement, which only simulated tests stage |
 | `test_recover_rebuilds_ranges_that_still_answer_reads…` | It allows `partial` until the network is healthy, and no miss at any time | Rebuilt ranges [mend](mending.md) |
-| `test_an_old_copy_undoes_no_removal…` | A listed image must be found unless it is marked `lost`, and must then have no record | An old copy can have the entry without the record |
+| `test_an_old_copy_undoes_no_removal…` | A listed image must be found unless it is marked `lost`, and the old copy must then have lacked its record. Only images that a survivor held must be listed or known as removed | The test was new, and wrongly assumed that two of seven disks hold every range |
 | the simulator's checker | In a run with a fork it excuses some leftover postings, and checks less of the rebuilt ranges while the fork lasts | Two sides really do disagree then |
 
 One commit overwrote `test_machines.py`, and with it eight unrelated tests. The reader found that, and they are back.

@@ -59,3 +59,8 @@ The excuse for rival plans was never needed there. It stays, since the two sides
 - A recovery from before rebuild ids overrules as it did then.
 
 **Tests.** `tests/simulator/scenarios/forks_test.cpp`, which caught each of the 14 mutations of `tests/mutations/forks.toml`, and `test_forks.py` on real peers.
+
+## An invite that named both sides
+
+The test of `--rejoin` failed in one of two full runs. Its peers' logs said that "a peer of the invite accepts this folder". An invite named random peers of the directory, which just after a recovery still lists the other side as alive.
+Letting only the invite's maker judge would not do, since the emptied folder could then take its lineage from one of those others. An invite now names only peers that answer its maker.

@@ -12,7 +12,7 @@ It reads the JUnit files afterwards. A skip for lack of root is a failure if the
 | --- | --- | --- | --- |
 | 1, beside other builds | 13, 7, 4, 8 | 7, 8, 40 | The last two groups were saturated. 11 tests failed on `busy` or `partial`, and 2 because the program was relinked under them. The promise check ran three times, since its five tests share a fixture and went to three workers |
 | 2, with lint after the simulator on its cores | 9, 6, 5, 12 | 6, 5, 30 | 13 min 11 s. The groups took 333, 347, 319 and 409 s, and lint 381 s more while 23 cores stood idle. The prompt cores were mostly 10 to 40% busy, and the waiting ones 30 to 45% |
-| 3, with lint last on all cores | the same | the same | Chosen |
+| 3, with lint last on all cores | the same | the same | 10 min 25 s on a fresh clone. Chosen |
 
 **Wrong guesses.** An estimate from reading had put clang-tidy at 30 CPU-minutes, and it takes 57. It had the tests of bugs as mostly waiting, yet 40 of them fill 8 cores.
 To alternate long and short tests throughout leaves long ones queued behind each other; only the second test that a worker is dealt needs to be short.

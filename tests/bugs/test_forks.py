@@ -1,5 +1,7 @@
 """What peers have acknowledged stands, though `recover` did without them."""
 
+import base64
+import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -79,3 +81,15 @@ def test_the_side_that_was_shut_out_brings_its_writes_along_with_rejoin(site):
     assert not any(recovered[0].has(image) for image in removed)
     titles = {listing["id"]: listing["title"] for listing in recovered[0].catalogue()}
     assert titles.keys() == set(saved.values()) and titles[saved[10]] == "Edited apart"
+
+
+def test_an_invite_names_no_peer_of_the_other_side(site):
+    peers = site.found(7)
+
+    def named():
+        packed = base64.urlsafe_b64decode(peers[-1].new_invite().removeprefix("mosaic1-") + "==")
+        return {peer for peer in peers if struct.pack("<IH", 0x7F000001, peer.port) in packed}
+
+    assert len(named()) > 1
+    cut_off_together(peers[:4])
+    assert named() <= set(peers[4:])

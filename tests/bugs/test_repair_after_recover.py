@@ -22,6 +22,13 @@ def remove_by_name(peer, numbers):
     return {answer.status for answer in each(lambda n: patiently(lambda: peer.remove_named(f"n{n}")), numbers)}
 
 
+def held_by(peer, peers, ids):
+    """Those of the images whose records it serves."""
+    held = [view["range"].split("/") for view in ranges(peers) if peer.address in view["serving"]]
+    keys = {image: int.from_bytes(bytes.fromhex(image[:16]), "little") for image in ids}
+    return {image for image in ids for first, depth in held if not (keys[image] ^ int(first, 16)) >> (64 - int(depth))}
+
+
 @takes_minutes(1)
 def test_no_complete_search_misses_a_surviving_image(site):
     peers = site.found(12, "--freeze-vocabulary")
@@ -52,13 +59,14 @@ def test_an_old_copy_undoes_no_removal_that_a_catalogue_has_kept(site):
     *others, away = peers = site.found(7)
     saved = away.save_numbered(range(100))
     settle(peers)
-    held = [view["range"].split("/") for view in ranges(peers) if away.address in view["serving"]]
+    in_old_copy = held_by(away, peers, saved.values())
     away.kill()
     require(until(lambda: away.address not in str(ranges(others)), 90), "it was never dropped")
     time.sleep(3)
     newer = others[-1]
     require(remove_by_name(newer, saved) == {200}, "removed")
     time.sleep(5)
+    in_newer_copy = held_by(newer, others, saved.values())
     kill(others)
     start([newer, away])
     time.sleep(12)
@@ -70,12 +78,11 @@ def test_an_old_copy_undoes_no_removal_that_a_catalogue_has_kept(site):
     # The old copy may have an entry, but not the record.
     lost = {listing["id"] for listing in newer.catalogue() if listing.get("lost")}
     assert {saved[number] for number in found(newer, saved)} == listed - lost
-    for image_id in lost:
-        key = int.from_bytes(bytes.fromhex(image_id[:16]), "little")
-        assert not newer.has(image_id)
-        assert all((key ^ int(first, 16)) >> (64 - int(depth)) for first, depth in held), "the old copy had it"
+    assert not lost & in_old_copy and not any(map(newer.has, lost))
     kept = {number for number in saved if newer.catalogue(name=f"n{number}", removed=True)}
-    assert len(kept) + len(listed) == len(saved)
+    removed = {saved[number] for number in kept}
+    # Some ranges may have had neither of the two among their holders.
+    assert not removed & listed and removed | listed >= in_old_copy | in_newer_copy
     assert remove_by_name(newer, saved) <= {200, 404}
     assert not found(newer, saved)
 

@@ -141,9 +141,18 @@ Reply make_invite(Call call) {
   if (!options.dht.client_only) {
     invite.contacts.push_back(options.address);
   }
-  for (const dht::PeerInfo& peer : call.site.node.dht().directory().random_peers(kOtherInviteContacts)) {
-    if (peer.address != options.address) {
-      invite.contacts.push_back(peer.address);
+  // Only those that answer. After a recovery the directory still lists peers of the other past, who would lead there.
+  const std::vector<dht::PeerInfo> peers = call.site.node.dht().directory().random_peers(2 * kOtherInviteContacts);
+  std::vector<Task<std::optional<wire::PeerReport>>> calls;
+  calls.reserve(peers.size());
+  for (const dht::PeerInfo& peer : peers) {
+    calls.push_back(call.site.probes.report_of(peer));
+  }
+  const auto reports = co_await when_all(call.site.runtime.clock, std::move(calls));
+  const size_t most = invite.contacts.size() + kOtherInviteContacts;
+  for (size_t i = 0; i < peers.size() && invite.contacts.size() < most; ++i) {
+    if (reports[i] && peers[i].address != options.address) {
+      invite.contacts.push_back(peers[i].address);
     }
   }
   if (invite.contacts.empty()) {
