@@ -1,4 +1,4 @@
-#include "dht/placement/leftovers.h"
+#include "dht/recovery/leftovers.h"
 
 #include <algorithm>
 #include <ranges>

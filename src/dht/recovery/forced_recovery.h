@@ -3,8 +3,8 @@
 #include <vector>
 
 #include "dht/dht.h"
-#include "dht/placement/muster.h"
 #include "dht/placement/survey.h"
+#include "dht/recovery/muster.h"
 
 namespace mosaic::dht {
 

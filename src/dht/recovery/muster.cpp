@@ -1,4 +1,4 @@
-#include "dht/placement/muster.h"
+#include "dht/recovery/muster.h"
 
 #include <algorithm>
 #include <ranges>

@@ -1,4 +1,4 @@
-#include "dht/placement/forced_recovery.h"
+#include "dht/recovery/forced_recovery.h"
 
 #include <fmt/core.h>
 
