@@ -143,6 +143,7 @@ Frame Callee::reply_frame(const Exchange& exchange, uint16_t edition) const {
   return {.call = exchange.id.call,
           .kind = FrameKind::reply,
           .priority = exchange.priority,
+          .method = exchange.method,
           .edition = edition,
           .stamp = stamp_of(runtime_.clock.now()) + exchange.stamp_offset,
           .wait = wait_of(queue_delay())};
@@ -165,6 +166,7 @@ void Callee::respond(Contact to, const Frame& answered, FrameKind kind, std::str
                 {.call = answered.call,
                  .kind = kind,
                  .priority = answered.priority,
+                 .method = answered.method,
                  .ends_burst = 1,
                  .burst = answered.burst,
                  .stamp = answered.stamp + wait_of(runtime_.network.waited()),

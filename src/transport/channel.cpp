@@ -110,6 +110,7 @@ void Channel::add_to_batch(Incarnation to, uint64_t sequence, Frame frame, std::
   }
   Traffic& sent = counters_.sent[index_of(frame.priority)];
   ++sent.datagrams;
+  ++counters_.datagrams_by_method[frame.method];
   sent.bytes += Cipher::kOverheadBytes + sizeof frame + payload.size();
 }
 

@@ -85,6 +85,8 @@ struct Traffic {
 struct Counters {
   std::array<Traffic, kPriorities> sent;
   std::array<Traffic, kPriorities> received;
+  // Requests, replies and receipts, by the id of their method. Under 0 are those that only introduce two peers.
+  boost::container::flat_map<uint8_t, uint64_t> datagrams_by_method;
   // Requests answered `busy`, or given up because the caller had stopped waiting.
   std::array<uint64_t, kPriorities> requests_dropped{};
   uint64_t datagrams_resent = 0;
