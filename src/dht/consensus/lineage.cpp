@@ -255,7 +255,8 @@ bool Lineage::should_follow(const wire::LineageStatement& other, const Heard& he
                     : !theirs.is_recovered() && knows(PeerId{other.peer()});
   }
   // It joined while a recovery was under way, too late for the muster.
-  if (theirs.is_recovered() && theirs.root() != own_.root() && replicas_.empty() && sponsor_ == PeerId{other.peer()}) {
+  if (theirs.is_recovered() && theirs.root() != own_.root() && replicas_.empty() && sponsor_ == PeerId{other.peer()} &&
+      context_.now() < sponsored_until_) {
     return true;
   }
   // A stranger may have joined after the backup that this folder has just been restored from, even at an address that
@@ -282,8 +283,9 @@ void Lineage::hear(const Heard& heard) {
   note_relative(other, heard.from);
   const bool is_ahead = should_follow(other, heard);
   if (is_invited_to(own_, theirs.root()) || (is_ahead && is_upheld(other, heard))) {
-    if (is_blank(own_) && replicas_.empty()) {
+    if (is_blank(own_) && replicas_.empty() && other.chosen_ms_ago() > 0) {
       sponsor_ = PeerId{other.peer()};
+      sponsored_until_ = context_.now() - Duration(other.chosen_ms_ago() * 1ms) + kInvitationsLast;
     }
     follow(theirs);
   } else if (is_ahead || (heard.was_asked && !is_blank(own_) && continues(theirs, own_))) {

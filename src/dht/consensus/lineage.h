@@ -125,8 +125,10 @@ class Lineage final : public transport::LineageCheck {
   uint32_t digest_ = 0;
   bool is_confirmed_ = false;
 
-  // The peer from which this run took its folder's first lineage.
+  // The peer from which this run took its folder's first lineage, if that had answered a recovery's muster by then. It
+  // stands in for the invitation that this peer came too late for, and for no longer.
   std::optional<PeerId> sponsor_;
+  Time sponsored_until_{};
   std::optional<Time> upheld_at_;
   // When this very lineage was last upheld here by a recovery.
   std::optional<Time> chosen_at_;

@@ -264,6 +264,39 @@ TEST(Invitations, AreRenewedForAPeerThatRestartsWhileAnotherIsAwaited) {
   }
 }
 
+TEST(Invitations, AreNotNeededByANewcomerThatIsTooLateForTheMuster) {
+  Stage stage(7, 1);
+  stage.recover_until(Step::surveying);
+  const TestPeer& newcomer = stage.network.add();
+  ASSERT_TRUE(stage.network.world.run_until([&] { return root_of(&newcomer) == stage.old_root; }, 1s));
+  stage.expect_one_recovered_network();
+}
+
+TEST(Invitations, AreNeededByAPeerWithoutASeatWhoseSponsorRecoversAloneLater) {
+  for (const bool follows_a_muster : {false, true}) {
+    SCOPED_TRACE(follows_a_muster);
+    TestNetwork network(7);
+    network.put_many(30);
+    TestPeer& sponsor = network.peers[0];
+    if (follows_a_muster) {
+      ASSERT_TRUE(network.world.run(sponsor.dht().force_recovery()).rebuilt.empty());
+    }
+    const TestPeer& client = network.add_client();
+    network.world.run_for(follows_a_muster ? Lineage::kInvitationsLast : 1s);
+    const uint64_t root = root_of(&client);
+    network.world.fabric().isolate(sponsor.host.address());
+    network.world.run_for(4s);
+    ASSERT_FALSE(network.world.run(sponsor.dht().force_recovery()).rebuilt.empty());
+    network.world.fabric().heal();
+    sponsor.options.contacts = {client.host.address()};
+    restart(&sponsor);
+    network.world.run_for(30s);
+    ASSERT_EQ(root_of(&client), root);
+    sponsor.kill();
+    network.expect_nothing_lost();
+  }
+}
+
 TEST(Invitations, LastAnewWhenTheyAreRepeated) {
   TestNetwork network(4);
   for (int round = 0; round < 2; ++round) {
