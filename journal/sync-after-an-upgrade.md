@@ -24,7 +24,7 @@ The random histories had passed because their promises excused the second, and s
 Only a file whose name such an image has or had costs a search. Giving the file alone no longer ends an image that is no copy, since old scripts do that without meaning "yes".
 The advice names it by its id. `remove FOLDER` does not search: it ends no such image, and only fails and names it.
 
-**What remains.** Two folders of the same works under the same names, such as masters and their small versions, are copies. Until both are synced, `--no-thumbnails` or a lone `--replace` in one reaches the other.
+**What remains.** Two folders of the same works under the same names, such as masters and their small versions, are copies. Until both were synced, `--no-thumbnails` or a lone `--replace` in one reached the other. [That is now a doubt too](bugs/two-folders-of-the-same-works.md).
 96fc6b6's tombstones do not tell a replacement from a removal. So a file that returns to a name which it lost then, or the rescan of a document that was replaced then, is in doubt.
 
 ## Smaller decisions

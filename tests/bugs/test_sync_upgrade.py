@@ -406,6 +406,7 @@ def test_no_thumbnails_takes_that_of_an_earlier_scan_and_spares_a_namesake(earli
     for scan in (picture(1), rescan(picture(1))):
         save("scans/1.jpg", scan)
         earlier.sync("1.jpg")
+    settle(earlier.peer, {"scans/1.jpg": YES}, "scans", "--no-thumbnails")
     earlier.peer.must("publish", "scans", "--no-thumbnails")
     images = [one["id"] for one in earlier.peer.catalogue()]
     assert [image for image in images if earlier.peer.get(image, "/thumbnail").status == 200] == [namesake]
@@ -422,6 +423,32 @@ def test_another_picture_of_a_files_name_is_replaced_only_by_its_id(earlier, giv
     assert {one["id"]: one["title"] for one in earlier.peer.catalogue()} == {own: WAVE["title"]}
 
 
+@pytest.mark.parametrize(
+    "given",
+    [["small", "--no-thumbnails"], ["small/1.jpg", "--replace"], ["small", "--replace", "--force", "--no-thumbnails"]],
+    ids=["no thumbnails", "alone", "by force"],
+)
+def test_another_folders_version_of_a_work_is_no_earlier_scan(earlier, given):
+    peer = earlier.peer
+    save("masters/1.jpg", picture(1)), save("small/1.jpg", rescan(picture(1)))
+    master, small = earlier.sync("1.jpg", "masters", **WAVE), earlier.sync("1.jpg", "small")
+    (failed,) = in_doubt(peer, *given).values()
+    assert master in failed["message"] and "sync that first" in failed["message"]
+    peer.must("publish", "masters")
+    peer.must("publish", *given)
+    assert {one["id"]: one["title"] for one in peer.catalogue()} == {master: WAVE["title"], small: ""}
+    assert peer.get(master, "/thumbnail").status == 200
+
+
+def test_one_command_claims_all_earlier_pages_of_a_document(earlier):
+    for number in (1, 2):
+        earlier.peer.save(encoded(picture(number), "TIFF"), name="letter.tif", **WAVE)
+    save("scans/letter.tif", rescan(picture(1)), rescan(picture(2)))
+    (failed,) = settle(earlier.peer, {"scans/letter.tif": YES}, "scans", "--replace").values()
+    titles = {one["id"]: one["title"] for one in earlier.peer.catalogue()}
+    assert titles == dict.fromkeys(failed["page_ids"], WAVE["title"])
+
+
 def test_a_replaced_scan_is_not_forgotten_under_its_old_name(earlier):
     peer = earlier.peer
     file = save("scans/wave.jpg", picture(1))
@@ -430,7 +457,7 @@ def test_a_replaced_scan_is_not_forgotten_under_its_old_name(earlier):
     save(file, rescan(picture(1)))
     earlier.sync("wave.jpg", replaces=old)
     peer.must("publish", "scans")
-    peer.must("publish", "scans", "--no-thumbnails")
+    settle(peer, {"scans/wave.jpg": YES}, "scans", "--no-thumbnails")
     assert peer.get(old, "/thumbnail").status == 404
     settle(peer, {"scans/wave.jpg": NO}, "scans", command="remove")
     assert peer.catalogue() == []

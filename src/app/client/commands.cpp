@@ -66,6 +66,20 @@ class Commands {
                   "No line of the manifest is in UTF-8, though it may look so")
         ->needs(manifest);
     command.add_flag("--replace", options.replace, "Remove your earlier images of the same name, as after a rescan");
+    const auto add_earlier_scans = [&](const std::vector<std::string>& ids) {
+      for (const std::string& text : ids) {
+        const std::optional<search::ImageId> id = search::ImageId::parse(text);
+        if (!id) {
+          throw CLI::ValidationError("--earlier-scan", "an id has 32 hexadecimal digits");
+        }
+        options.earlier_scans.insert(*id);
+      }
+    };
+    command
+        .add_option_function<std::vector<std::string>>(
+            "--earlier-scan", add_earlier_scans, "This image is the file's earlier scan, though no sync has seen it")
+        ->type_name("ID")
+        ->allow_extra_args(false);
     command.add_flag(
         "--force", options.force,
         "Publish unchanged files too, those that you removed and, without --replace, withdrawn thumbnails");

@@ -2,12 +2,14 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "app/client/batch.h"
 #include "app/client/label_change.h"
 #include "app/client/peer_client.h"
+#include "search/image_id.h"
 
 namespace mosaic::app::client {
 
@@ -26,6 +28,7 @@ struct PublishOptions {
   std::string manifest_encoding = "UTF-8";
   bool is_only_encoding = false;
   bool replace = false;
+  std::set<search::ImageId> earlier_scans;
   bool force = false;
   bool dry_run = false;
   bool no_thumbnails = false;

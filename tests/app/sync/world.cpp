@@ -289,7 +289,9 @@ void World::check_nothing_is_lost(const Attempt& sync, const Holdings& now) cons
               "a text was lost");
     }
     if (const std::optional<Listing>& listing = now.at(key).live) {
-      const auto shows_it = [&](const File& one) { return holds_it(one) || one.unnoted_copies.contains(key.image); };
+      const auto shows_it = [&](const File& one) {
+        return holds_it(one) || (one.has_chosen_name() && one.unnoted_copies.contains(key.image));
+      };
       promise(was.note || was.live->is_withdrawn || !listing->is_withdrawn || std::ranges::any_of(sync.files, shows_it),
               "a namesake lost its thumbnail");
       continue;
@@ -304,9 +306,7 @@ void World::check_nothing_is_lost(const Attempt& sync, const Holdings& now) cons
     promise(is_replaced || (was.note && was.note->is_moving) || has(now, has_arrived), "a deleted file lost its name");
     if (!has(now, [&](const Entry& one) { return one.live && one.key.image == key.image; })) {
       promise(is_replaced && std::ranges::none_of(sync.files, holds_it), "a picture was lost");
-      promise(successor->has_chosen_name() ||
-                  (sync.run.is_vouched_for() && successor->unnoted_copies.contains(key.image)) ||
-                  (was.note && was.note->collection == successor->collection),
+      promise(successor->has_chosen_name() || (was.note && was.note->collection == successor->collection),
               "another folder's picture was lost");
       Picture rotten = Picture::of(key.image);
       rotten.is_rotten = true;
@@ -367,20 +367,20 @@ void World::check_skips(const Attempt& sync, const Holdings& after) {
   }
 }
 
-// Giving each failed file alone, with all its texts, and removing the namesakes that it names, leaves no doubt.
+// Giving each failed file alone, with all its texts, and claiming the namesakes that it names, leaves no doubt.
 void World::check_advice(const Action& action, const Attempt& sync, Holdings after) {
   std::set<std::string> failed;
   for (const auto& [file, doubts] : sync.plan.doubts) {
     Action lone = action;
     lone.alone = lone.force = true;
     lone.name = *failed.insert(sync.files[file].name).first;
-    Plan plan = attempt(lone, after, {"a", "b", "c"}).plan;
-    after = after_all_of(plan, after);
-    for (const Doubt& doubt : plan.doubts[0]) {
-      if (doubt.kind == Doubt::Kind::unnoted_namesake) {
-        after.end(*doubt.other, Ending::removed);
+    Attempt answer = attempt(lone, after, {"a", "b", "c"});
+    for (const Doubt& doubt : answer.plan.doubts[0]) {
+      if (doubt.kind == Doubt::Kind::unnoted_earlier || doubt.kind == Doubt::Kind::unnoted_thumbnail) {
+        answer.run.earlier_scans.insert(doubt.other->image);
       }
     }
+    after = after_all_of(make_plan(answer.files, after, answer.run, *this), after);
   }
   const Attempt again = attempt(action, after, {});
   for (const auto& [file, doubts] : again.plan.doubts) {

@@ -12,6 +12,7 @@ using Kind = Doubt::Kind;
 
 // More would only hide the message.
 constexpr size_t kMostChoices = 4;
+constexpr const char* kSyncItFirst = ". If that is in another folder, sync that first";
 
 // A message is UTF-8, and a path need not be.
 std::string word_for(std::string_view text) {
@@ -35,11 +36,20 @@ std::string unless_usual(std::string_view name, const std::string& value, const 
 
 std::string peer_option(const PeerOptions& peer) { return unless_usual("peer", peer.url, PeerOptions().url); }
 
+std::string earlier_scan_options(const std::set<ImageId>& images) {
+  std::string options;
+  for (const ImageId image : images) {
+    options += option("earlier-scan", image.text());
+  }
+  return options;
+}
+
 class Advice {
  public:
-  Advice(const Doubt& doubt, const Selection& selection, size_t position, const PublishOptions& options,
+  Advice(std::span<const Doubt> doubts, const Selection& selection, size_t position, const PublishOptions& options,
          const PeerOptions& peer)
-      : doubt_(doubt),
+      : doubts_(doubts),
+        doubt_(doubts.front()),
         selection_(selection),
         file_(selection.files[position]),
         path_(selection.inputs[position].path),
@@ -75,8 +85,11 @@ class Advice {
         offer("they are all to go",
               fmt::format("mosaic remove{}{} && {}", option("name", file_.name), peer_option(peer_), alone()));
         break;
+      case Kind::unnoted_thumbnail:
+        message_ += fmt::format(", so {} keeps its thumbnail{}", doubt_.other->image.text(), kSyncItFirst);
+        offer(fmt::format("it is this file's earlier scan{}", all_pages), alone() + claims());
+        break;
       case Kind::unnoted_earlier:
-      case Kind::unnoted_namesake:
       case Kind::earlier_in_other_file:
       case Kind::lost_page:
       case Kind::other_picture:
@@ -101,22 +114,31 @@ class Advice {
   void offer_endings(const char* all_pages) {
     message_ += fmt::format(", so {} stays", doubt_.other->image.text());
     if (doubt_.kind != Kind::earlier_in_other_file && doubt_.kind != Kind::lost_page) {
-      message_ += ". If that is in another folder, sync that first";
+      message_ += kSyncItFirst;
     }
     const std::string removal = command_to_remove(doubt_.other->image, file_.name, peer_);
-    if (doubt_.kind == Kind::unnoted_namesake) {
-      for (const Texts& texts : doubt_.choices) {
-        offer("this file takes its place", alone(&texts, false) + " && " + removal);
-      }
+    if (doubt_.kind == Kind::unnoted_earlier) {
+      offer(fmt::format("this file takes its place{}", all_pages), alone() + claims());
     } else if (!was_vouched_for_ && options_.replace) {
       const char* condition = doubt_.kind == Kind::lost_page ? "the file is whole" : "this file takes its place";
       offer(fmt::format("{}{}", condition, all_pages), alone());
     }
     if (doubt_.holder) {
       offer("its texts belong to that other file",
-            Advice(doubt_, selection_, *doubt_.holder, options_, peer_).alone(&doubt_.choices.front(), false));
+            Advice(doubts_, selection_, *doubt_.holder, options_, peer_).alone(&doubt_.choices.front(), false));
     }
     offer("it is to go with its texts", removal);
+  }
+
+  // A document has had an image for each page.
+  std::string claims() const {
+    std::set<ImageId> images;
+    for (const Doubt& doubt : file_.pages.size() > 1 ? doubts_ : doubts_.first(1)) {
+      if (doubt.kind == doubt_.kind && !file_.has_chosen_name()) {
+        images.insert(doubt.other->image);
+      }
+    }
+    return earlier_scan_options(images);
   }
 
   // The user's command, for this file alone. With --replace it also says yes to whatever that would doubt.
@@ -137,7 +159,7 @@ class Advice {
                                          {options_.replace && may_replace, " --replace"}}) {
       command += is_given ? flag : "";
     }
-    return command + peer_option(peer_);
+    return command + peer_option(peer_) + earlier_scan_options(options_.earlier_scans);
   }
 
   // A twin's picture keeps its other names.
@@ -149,6 +171,7 @@ class Advice {
     return command + (doubt_.kind == Kind::removed_elsewhere ? option("under", file_.name) : "") + peer_option(peer_);
   }
 
+  const std::span<const Doubt> doubts_;
   const Doubt& doubt_;
   const Selection& selection_;
   const File& file_;
@@ -167,9 +190,9 @@ std::string command_to_remove(ImageId image, const std::string& name, const Peer
   return "mosaic remove " + image.text() + option("under", name) + peer_option(peer);
 }
 
-Json explain(const Doubt& doubt, const Selection& selection, size_t position, const PublishOptions& options,
+Json explain(std::span<const Doubt> doubts, const Selection& selection, size_t position, const PublishOptions& options,
              const PeerOptions& peer) {
-  return Advice(doubt, selection, position, options, peer).give();
+  return Advice(doubts, selection, position, options, peer).give();
 }
 
 std::string reason_for(const Doubt& doubt) {
@@ -192,8 +215,8 @@ std::string reason_for(const Doubt& doubt) {
       return "several other images have its name, and may be unrelated works";
     case Kind::unnoted_earlier:
       return "no sync has seen the earlier image of this name, which may be another folder's";
-    case Kind::unnoted_namesake:
-      return "another picture has this name, and no sync has seen which folder it is from";
+    case Kind::unnoted_thumbnail:
+      return "no sync has seen a copy of this picture that was published under its name, and may be another folder's";
     case Kind::earlier_in_other_file:
       return "another file holds the earlier image of this name, and this one may have to take over its listing";
     case Kind::lost_page:

@@ -9,7 +9,7 @@ namespace mosaic::app::client::sync {
 std::string command_to_remove(ImageId image, const std::string& name, const PeerOptions& peer);
 
 // The "message" of a file that fails, and the same commands as its "advice".
-Json explain(const Doubt& doubt, const Selection& selection, size_t position, const PublishOptions& options,
+Json explain(std::span<const Doubt> doubts, const Selection& selection, size_t position, const PublishOptions& options,
              const PeerOptions& peer);
 // A few words on why the doubt keeps a listing.
 std::string reason_for(const Doubt& doubt);

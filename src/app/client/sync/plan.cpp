@@ -167,7 +167,7 @@ class Planner {
   // The file that has this listing's picture or a later scan of it, or null.
   const File* file_behind(const Entry& entry) {
     if (!entry.note) {
-      return file_behind_unnoted(entry.key.image);
+      return file_behind_unnoted(entry.key);
     }
     for (const File* file : now_.files_named(entry.key.name)) {
       if (may_be_earlier_image(entry, *file) && now_.has_page_like(*file, entry)) {
@@ -187,15 +187,30 @@ class Planner {
     return rescans.empty() ? nullptr : now_.holders_of(rescans.front()).front();
   }
 
-  const File* file_behind_unnoted(ImageId image) const {
-    for (const Entry* entry : now_.holdings.of(image)) {
+  // A file that only may be behind it is in doubt.
+  const File* file_behind_unnoted(Key key) {
+    if (now_.is_held(key.image)) {
+      return now_.holders_of(key.image).front();
+    }
+    const File* suspect = nullptr;
+    for (const Entry* entry : now_.holdings.of(key.image)) {
       for (const File* file : now_.files_named(entry->key.name)) {
-        if (file->unnoted_copies.contains(image)) {
+        if (!file->unnoted_copies.contains(key.image)) {
+          continue;
+        }
+        if (entry->note ? may_be_earlier_image(*entry, *file) : now_.is_claimed_by(*file, key.image)) {
           return file;
         }
+        suspect = entry->note ? suspect : file;
       }
     }
-    return now_.is_held(image) ? now_.holders_of(image).front() : nullptr;
+    if (suspect != nullptr) {
+      std::vector<Doubt>& doubts = plan_.doubts[now_.place_of(*suspect)];
+      if (std::ranges::count(doubts, key, &Doubt::other) == 0) {
+        doubts.push_back({.kind = Doubt::Kind::unnoted_thumbnail, .other = key});
+      }
+    }
+    return nullptr;
   }
 
   Situation now_;

@@ -48,7 +48,7 @@ struct File {
   std::vector<ImageId> dropped_pages;
   // What stood for all its pages, before each was an image.
   std::optional<ImageId> former_id_of_all;
-  // The images that have or had its name, have a listing without a note, and are copies of its pages by a search.
+  // The images that have or had its name, have a thumbnail without a note, and are copies of its pages by a search.
   std::set<ImageId> unnoted_copies;
   // Even if it is unchanged.
   bool must_be_sent = false;
@@ -64,6 +64,9 @@ struct Run {
   bool no_thumbnails = false;
   // The user gave this one file, and so says "yes, this one".
   bool is_alone = false;
+  // The user says that these belong to the files whose names they have or had. Nothing else tells an earlier scan
+  // without a note from another folder's version of the same work.
+  std::set<ImageId> earlier_scans;
   // Above that of every note.
   uint64_t number = 0;
   // Whether a live and noted listing may belong to a file that is there, and was not read.
@@ -105,7 +108,7 @@ struct Doubt {
     name_column,
     name_of_several,
     unnoted_earlier,
-    unnoted_namesake,
+    unnoted_thumbnail,
     earlier_in_other_file,
     lost_page,
     other_picture,

@@ -106,7 +106,9 @@ bool Scout::explore(BatchWorker& worker, size_t position) {
       (has_new_page && !synced_.contains(file.collection) && has_unnoted_wishes_.get())) {
     is_known |= read_former_ids(worker, position);
   }
-  find_unnoted_copies(worker, position);
+  if (run_.no_thumbnails && has_unnoted_thumbnails_) {
+    find_unnoted_copies(worker, position);
+  }
   return !is_known && !has_lookalike && file.naming != Naming::shared &&
          std::ranges::none_of(others, [&](const Entry& entry) { return may_be_earlier_image(entry, file); });
 }
@@ -147,15 +149,12 @@ void Scout::read_earlier_images(BatchWorker& worker, const File& file, bool has_
 
 void Scout::find_unnoted_copies(BatchWorker& worker, size_t position) {
   File& file = selection_.files[position];
-  if (run_.no_thumbnails && has_unnoted_thumbnails_) {
-    survey_.read_endings(worker.peer, file);
-  }
+  survey_.read_endings(worker.peer, file);
   std::set<ImageId> sought;
   for (const Entry& entry : survey_.named(tag_of(file.name))) {
     const ImageId image = entry.key.image;
-    const bool may_end = run_.replace && entry.is_unnoted() && !file.has_chosen_name();
-    const bool may_be_withdrawn = run_.no_thumbnails && std::ranges::any_of(survey_.of(image), has_unnoted_thumbnail);
-    if ((may_end || may_be_withdrawn) && !has_page(file, image) && std::ranges::count(file.dropped_pages, image) == 0) {
+    if (std::ranges::any_of(survey_.of(image), has_unnoted_thumbnail) && !has_page(file, image) &&
+        std::ranges::count(file.dropped_pages, image) == 0) {
       sought.insert(image);
     }
   }

@@ -45,6 +45,10 @@ class Situation {
   std::span<const File* const> files_named(NameTag name) const;
 
   static bool is_ours(const Entry& entry, const File& file);
+  // Whether the user has said that this image, which has or had the file's name, is the file's own.
+  bool is_claimed_by(const File& file, ImageId image) const {
+    return file.has_chosen_name() || run.earlier_scans.contains(image);
+  }
   // A live listing of one of the run's collections, whose file is gone or has another picture.
   bool is_loose(const Entry& entry) const;
   // Under any name and any of its ids.

@@ -107,25 +107,12 @@ class Succession {
     return doubt;
   }
 
-  // Giving the file alone does not settle this: whoever does so may not know of another folder's namesake.
-  Doubt doubt_about_namesake() const {
-    Doubt doubt{.kind = Kind::unnoted_namesake, .other = old_.key};
-    if (file_.pages.size() == 1) {
-      Texts& texts = doubt.choices.emplace_back(texts_of(*listed_.front()));
-      for (const size_t text : needed_) {
-        texts[text] = texts[text].empty() ? old_.live->texts[text] : texts[text];
-      }
-    }
-    return doubt;
-  }
-
   // The pages that take over the texts and the withdrawal. With none, the listing just ends.
   Pages find_heirs() {
     const bool is_vouched_for = now_.run.is_vouched_for();
-    if (!old_.note && !is_held_ && !file_.has_chosen_name() && !file_.unnoted_copies.contains(old_.key.image)) {
-      throw doubt_about_namesake();
-    }
-    doubt_if(!old_.note && !is_held_ && !is_vouched_for, Kind::unnoted_earlier);
+    // To give the file alone is not enough: whoever does so may not know of another folder's namesake.
+    const bool is_claimed = is_vouched_for && now_.is_claimed_by(file_, old_.key.image);
+    doubt_if(!old_.note && !is_held_ && !is_claimed, Kind::unnoted_earlier);
     Pages heirs = pages_that(
         [&](const Page& page) { return came_later(now_.entry_of(file_, page)) && now_.is_like(file_, page, old_); });
     const Entries copies = those(now_.holdings.of(old_.key.image), [&](const Entry& one) { return stays(one); });

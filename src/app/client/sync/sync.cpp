@@ -28,6 +28,7 @@ class Sync {
              .force = options.force,
              .no_thumbnails = options.no_thumbnails,
              .is_alone = selection.is_one_file(),
+             .earlier_scans = options.earlier_scans,
              .number = 1,
              .is_of_unread_file = [&selection](const Entry& entry) { return selection.may_be_of_unread_file(entry); }},
         progress_(selection.files.size()) {}
@@ -262,7 +263,7 @@ class Sync {
       }
       result.erase("skipped_page_ids");
       result.update({{"status", "failed"}, {"error", "bad_request"}});
-      result.update(explain(doubts->second.front(), selection_, position, options_, workers_.options()));
+      result.update(explain(doubts->second, selection_, position, options_, workers_.options()));
     }
     return result;
   }
