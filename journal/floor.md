@@ -58,8 +58,7 @@ A tester, a model, followed that advice on real peers, and it failed in two ways
 At first every rebuilt range began without a floor. So a power cut that ended one machine of three also ended the floor, through its `recover`, and the large machine then saved writes alone when it was cut off.
 Always keeping it would leave a lone survivor's repair waiting for a machine that its operator has just given up. It is now kept if two machines answer the recovery.
 
-A network that is upgraded while one of its three machines is off has no floor until that returns. Its old configurations could set one, but their labels count each container as a machine,
-so four containers on one host would save no write after the upgrade.
+At first a network that was [upgraded while one of its three machines was off](bugs/upgrade-while-a-machine-is-off.md) had no floor until that returned. The first epoch after the upgrade now counts absent machines too.
 
 ## What it costs
 

@@ -217,6 +217,7 @@ wire::Config to_wire(const Config& config) {
   for (const PeerId peer : config.steady_peers) {
     out.add_steady_peers(static_cast<uint64_t>(peer));
   }
+  out.set_knows_floor(!config.predates_floor);
   out.set_rebuild(config.rebuild);
   out.set_planned_at(config.planned_at);
   return out;
@@ -230,6 +231,7 @@ Config from_wire(const wire::Config& config) {
              .unanimous = config.unanimous(),
              .split_in = config.split_in(),
              .halves_take_turns = config.halves_take_turns(),
+             .predates_floor = !config.knows_floor(),
              .rebuild = config.rebuild(),
              .planned_at = config.planned_at()};
   for (const wire::Member& member : config.members()) {

@@ -81,6 +81,8 @@ struct Config {
   // One peer for each machine that stays up, from the epoch whose members were on the most such machines. Empty while
   // those are fewer than three. A peer stays here though it is gone, since it may only be cut off.
   std::vector<PeerId> steady_peers;
+  // A release without floors stored it, so the next epoch counts the machines of the past too.
+  bool predates_floor = false;
   // Drawn by the range's last forced recovery, or zero. Copies of different rebuilds may have forked.
   uint64_t rebuild = 0;
   // By the NetworkClock, when its members were last chosen. It tells a returning holder the age of its copy.

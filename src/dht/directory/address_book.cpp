@@ -56,6 +56,14 @@ AddressBook::AddressBook(Runtime& runtime, PeerTable& peers, std::vector<Address
   std::erase(remembered_, peers.self().address);
 }
 
+std::vector<PeerInfo> AddressBook::remembered_peers() const {
+  std::vector<PeerInfo> found(remembered_.size());
+  std::ranges::transform(remembered_, found.begin(), [this](Address address) {
+    return peers_.at_address(address).value_or(PeerInfo{.address = address});
+  });
+  return found;
+}
+
 void AddressBook::save_soon() {
   const Time due = last_saved_ + (has_saved_enough() ? save_gap_ : kShortestSaveGap);
   if (!save_timer_.pending() || due < save_due_) {

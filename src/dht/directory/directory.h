@@ -63,6 +63,9 @@ class Directory {
   // Up to `count` distinct peers.
   std::vector<PeerInfo> random_peers(size_t count) const { return peers_.sample(count); }
 
+  // See AddressBook::remembered_peers.
+  std::vector<PeerInfo> remembered_peers() const { return addresses_.remembered_peers(); }
+
   // For the network view: up to `count` peers in ring order, starting at `from`.
   std::vector<ListedPeer> list_peers(PeerId from, size_t count) const;
 

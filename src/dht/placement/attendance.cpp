@@ -178,10 +178,7 @@ Attendance::Findings Attendance::apply(const Survey& survey, const Replica& repl
     }
     draft.note_present(place);
     const PeerInfo run = from_wire(reply->peer());
-    draft.set_part_time(place, run.is_part_time);
-    if (reply->allows_one_machine()) {
-      draft.allow_one_machine();
-    }
+    draft.hear_of_floor(place, *reply);
     if (run != member.peer) {
       draft.readmit(place, run);
       std::erase(findings.slow, place);

@@ -2,8 +2,9 @@
 
 #include <algorithm>
 #include <functional>
-#include <set>
 #include <tuple>
+
+#include "dht/common_wire.h"
 
 namespace mosaic::dht {
 namespace {
@@ -124,6 +125,12 @@ void ConfigDraft::make_up_three_with(size_t member) {
   if (const Slot& slot = slots_[member]; !slot.holds() && !slot.absence && holder_count() < kMinCopies) {
     add_holder(slot.peer);
   }
+}
+
+void ConfigDraft::hear_of_floor(size_t member, const wire::SurveyReply& reply) {
+  // A peer may find that out as it runs.
+  slots_[member].peer.is_part_time = from_wire(reply.peer()).is_part_time;
+  floor_.hear(reply);
 }
 
 void ConfigDraft::dismiss(size_t member, Absence absence) {
@@ -416,23 +423,6 @@ bool ConfigDraft::must_be_unanimous(const std::vector<bool>& votes) const {
   return misses_a_peer && !is_of_three() && std::cmp_equal(std::ranges::count(votes, true), kMinCopies);
 }
 
-// Only those count that answer together, because a machine may come back from a reboot under another label. And only a
-// peer's own word takes it off the list, because silence may be a partition.
-std::vector<PeerId> ConfigDraft::steady_peers() const {
-  std::vector<PeerId> known = current_.steady_peers;
-  std::vector<PeerId> present;
-  std::set<uint32_t> machines;
-  for (const PeerInfo& peer : peers_if(&Slot::answers)) {
-    if (peer.is_part_time) {
-      std::erase(known, peer.id);
-    } else if (machines.size() < kVoters && machines.insert(peer.machine).second) {
-      present.push_back(peer.id);
-    }
-  }
-  const std::vector<PeerId>& most = present.size() > known.size() ? present : known;
-  return most.size() < kMachinesToSpareOne || allows_one_machine_ ? std::vector<PeerId>() : most;
-}
-
 void ConfigDraft::put_successors_first(std::vector<Member>& members) const {
   const auto serving = std::span(members).first(std::ranges::count(members, Role::serving, &Member::role));
   const auto retiring = static_cast<size_t>(std::ranges::count_if(serving, &Member::retiring));
@@ -451,7 +441,8 @@ std::optional<Config> ConfigDraft::finish() const {
   Config next = current_;
   next.members.clear();
   next.extra_holders = extra_holders_;
-  next.steady_peers = steady_peers();
+  next.steady_peers = floor_.steady_peers(current_, peers_if(&Slot::answers));
+  next.predates_floor = false;
   const std::vector<bool> votes = choose_voters();
   next.unanimous = must_be_unanimous(votes);
   const auto serves_on = [](const Slot& slot) { return slot.role == Role::serving && !slot.retiring; };

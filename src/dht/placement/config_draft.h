@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "dht/placement/floor.h"
 #include "dht/placement/shape.h"
 
 namespace mosaic::dht {
@@ -59,10 +60,8 @@ class ConfigDraft {
   // A suspended member's place is no longer kept for it.
   void give_up_on(size_t member) { slots_[member].awaited = false; }
   void note_present(size_t member) { slots_[member].absence.reset(); }
-  // A peer may find that out as it runs.
-  void set_part_time(size_t member, bool is_part_time) { slots_[member].peer.is_part_time = is_part_time; }
-  // The next epoch has no floor. See Config::needs_two_machines.
-  void allow_one_machine() { allows_one_machine_ = true; }
+  // Takes what the member's reply says of the floor. See Config::needs_two_machines.
+  void hear_of_floor(size_t member, const wire::SurveyReply& reply);
   // The member has not answered just now, so the next epoch must have a quorum without it.
   void note_silent(size_t member) { slots_[member].answers = false; }
   // The member stops holding and is replaced as a voter. Three voters always remain.
@@ -146,7 +145,6 @@ class ConfigDraft {
   // Gives votes to members that answer, even to leaving ones, until those could decide the epoch after the next.
   void keep_quorum(std::vector<bool>& votes) const;
   bool must_be_unanimous(const std::vector<bool>& votes) const;
-  std::vector<PeerId> steady_peers() const;
   void put_successors_first(std::vector<Member>& members) const;
 
   Config current_;
@@ -154,7 +152,7 @@ class ConfigDraft {
   Epoch epoch_;
   std::vector<Slot> slots_;
   size_t extra_holders_;
-  bool allows_one_machine_ = false;
+  FloorEvidence floor_;
 };
 
 }  // namespace mosaic::dht

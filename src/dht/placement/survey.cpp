@@ -60,6 +60,11 @@ wire::SurveyReply Surveyor::answer(const Config& config) {
   reply.set_leaving(context_.leaving || context_.options.client_only);
   reply.set_allows_one_machine(context_.options.allow_one_machine);
   reply.set_network_clock(context_.network_clock.seconds());
+  if (config.predates_floor) {
+    for (const PeerInfo& peer : context_.directory.remembered_peers()) {
+      *reply.add_remembered() = to_wire(peer);
+    }
+  }
   replicas_.adopt(config);
   const Replica* replica = replicas_.at(config);
   if (replica == nullptr) {

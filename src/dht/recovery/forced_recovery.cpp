@@ -202,6 +202,7 @@ void ForcedRecovery::rebuild(const Config& config, const Muster::Findings& findi
   // An operator who recovers on one machine has chosen to go on there.
   if (distinct(findings.present, &PeerInfo::machine) > 1) {
     next.steady_peers = config.steady_peers;
+    next.predates_floor = config.predates_floor;
   }
   wire::Configs rebuilt;
   *rebuilt.add_configs() = to_wire(next);

@@ -254,5 +254,61 @@ TEST(SettingTheFloor, AMachineThatRebootsUnderAnotherLabelIsNoThird) {
   EXPECT_EQ(writes_saved(network), kRanges);
 }
 
+// Restarts the live peers, with all disks as a release without floors would have left them.
+void upgrade(TestNetwork& network) {
+  const std::vector<TestPeer*> running = network.live();
+  std::ranges::for_each(running, &TestPeer::kill);
+  for (TestPeer& peer : network.peers) {
+    for (auto& [name, value] : peer.disk.notes) {
+      if (wire::ReplicaNote note; name.starts_with("seat/") && note.ParseFromString(value)) {
+        note.mutable_config()->clear_steady_peers();
+        note.mutable_config()->clear_knows_floor();
+        value = note.SerializeAsString();
+      }
+    }
+  }
+  std::ranges::for_each(running, &TestPeer::start);
+  network.world.run_for(30s);
+}
+
+TEST(UpgradingToTheFloor, AMachineThatIsOffCounts) {
+  for (const std::string_view letters : {"AAAAABC", "AAAAAAAAAAAABC", "AAAAAAAABBC"}) {
+    for (const Duration off_before : {0s, 120s}) {
+      SCOPED_TRACE(::testing::Message() << letters << ", off for " << off_before / 1s);
+      TestNetwork network(machines(letters));
+      network.world.run_for(5s);
+      network.peers.back().kill();
+      network.world.run_for(off_before);
+      upgrade(network);
+      EXPECT_EQ(writes_saved(network), kRanges);
+      switch_off(network, "B");
+      EXPECT_EQ(writes_saved(network), 0);
+    }
+  }
+}
+
+TEST(UpgradingToTheFloor, SoItDoesIfTheOthersNeedARecovery) {
+  TestNetwork network(machines("AAAABC"));
+  network.world.run_for(5s);
+  network.peers.back().kill();
+  upgrade(network);
+  EXPECT_FALSE(network.world.run(network.peers[0].dht().force_recovery()).rebuilt.empty());
+  network.world.run_for(30s);
+  EXPECT_EQ(writes_saved(network), kRanges);
+  switch_off(network, "B");
+  EXPECT_EQ(writes_saved(network), 0);
+}
+
+TEST(UpgradingToTheFloor, ContainersThatWereTakenForMachinesDoNot) {
+  TestNetwork network(machines("PQRSTUB"));
+  network.world.run_for(5s);
+  for (TestPeer& container : network.peers | std::views::take(6)) {
+    container.options.machine = "A";
+  }
+  upgrade(network);
+  switch_off(network, "B");
+  EXPECT_EQ(writes_saved(network), kRanges);
+}
+
 }  // namespace
 }  // namespace mosaic::dht::testing
