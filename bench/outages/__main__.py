@@ -1,0 +1,40 @@
+"""Plays one failure. It exits with 1 if an answer was wrong, a target was missed, or the network did not heal."""
+
+import argparse
+import subprocess
+import sys
+
+from local_network import running_network
+
+from .places import cut_off_a_tenth, lose_region
+from .stage import Stage
+
+SCENARIOS = {"region": lose_region, "tenth": cut_off_a_tenth}
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenario", choices=SCENARIOS)
+    parser.add_argument("--peers", type=int, default=120, help="in three regions")
+    parser.add_argument("--images", type=int, default=1500)
+    parser.add_argument("--searches", type=float, default=15, help="a second")
+    parser.add_argument("--publishes", type=float, default=2, help="a second, with a quarter as many removals")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--isolated", action="store_true", help=argparse.SUPPRESS)
+    options = parser.parse_args()
+    if not options.isolated:
+        # The rules that cut peers off must touch no other traffic. This needs root.
+        return subprocess.call(["unshare", "--net", *sys.orig_argv, "--isolated"])
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    rates = ("--searches", options.searches, "--publishes", options.publishes, "--removals", options.publishes / 4)
+    with running_network(options.peers, ("--max-cores", 1), ("--regions", 3)) as network:
+        network.load("preload", "--images", options.images, "--concurrency", 64)
+        network.settle()
+        stage = Stage(network, options.images, rates, options.seed)
+        SCENARIOS[options.scenario](stage)
+        stage.verify()
+    return 1 if stage.misses else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
