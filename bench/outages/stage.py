@@ -1,6 +1,5 @@
 """A loaded network to which things are done, phase by phase."""
 
-import json
 import math
 import os
 import random
@@ -67,7 +66,11 @@ class Stage:
     def cut_off(self, peers: Sequence[Peer]) -> None:
         """From all the others. With no peers, it heals the network."""
         ports = "{" + ", ".join(peer.address.rpartition(":")[2] for peer in peers) + "}"
-        rules = ["add table ip cut", "add chain ip cut input { type filter hook input priority 0; }", "flush table ip cut"]
+        rules = [
+            "add table ip cut",
+            "add chain ip cut input { type filter hook input priority 0; }",
+            "flush table ip cut",
+        ]
         if peers:
             rules.append(f"add rule ip cut input udp sport {ports} udp dport != {ports} drop")
             rules.append(f"add rule ip cut input udp dport {ports} udp sport != {ports} drop")

@@ -19,7 +19,8 @@ class AddressBook : public Partners {
   // Some peers that this one has lately known, as its disk has them. A damaged or unreadable file counts as none.
   static std::vector<Address> saved_addresses(Disk& disk);
 
-  // The live peer at each address that this run or an earlier one has kept. Where there is none, only the address is set.
+  // The live peer at each address that this run or an earlier one has kept. Where there is none, only the address is
+  // set.
   std::vector<PeerInfo> remembered_peers() const;
 
   // Call it when the peers have changed.
