@@ -45,6 +45,8 @@ struct Peer {
   std::optional<Time> harmed_at;
   // A byte of its disk was changed at some time, and no read need have met it yet.
   bool may_hide_damage = false;
+  // Its clock has stood still, so until this true time it may trust a lease that has ended.
+  Time misjudges_leases_until = Time::min();
   std::optional<search::Node> node;
   // Requests to this run, which end with it.
   TaskScope requests;
@@ -69,6 +71,7 @@ class Cluster {
   // A machine has the number of its first peer.
   size_t machine_of(size_t peer) const;
 
+  bool may_misjudge_leases(const Peer& peer) const { return world_.now() < peer.misjudges_leases_until; }
   bool is_uneven() const { return !options_.uneven_machines.empty(); }
   // Between machines, the distance comes on top.
   void set_links(simulated::Link link);

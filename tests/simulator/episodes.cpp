@@ -7,6 +7,7 @@
 #include "dht/consensus/lineage.h"
 #include "tests/simulator/backup_episode.h"
 #include "tests/simulator/fork.h"
+#include "tests/simulator/freeze.h"
 #include "tests/simulator/stories.h"
 #include "tests/simulator/workload.h"
 
@@ -75,6 +76,7 @@ void Episodes::play_one() {
                              {Widening::foreign_folder, Fault::foreign_folder, &Episodes::foreign_folder},
                              {Widening::lone_recover, Fault::lone_recover, &Episodes::lone_recover},
                              {Widening::fork, Fault::fork, &Episodes::recover_beside_live_holders},
+                             {Widening::freeze, Fault::frozen_machine, &Episodes::freeze},
                              {Widening::backup, Fault::backup, &Episodes::backup},
                              {Widening::restore, Fault::restore, &Episodes::restore}};
   std::erase_if(kinds, [this](const Kind& kind) { return !wide_.contains(kind.widening); });
@@ -252,6 +254,8 @@ void Episodes::recover_beside_live_holders() {
   fork.meet();
   backups_.clear();
 }
+
+void Episodes::freeze() { freeze_and_thaw(simulation_); }
 
 void Episodes::backup() { back_up_and_restore(simulation_, wide_); }
 

@@ -24,6 +24,7 @@ class Episodes {
   void foreign_folder();
   void lone_recover();
   void recover_beside_live_holders();
+  void freeze();
   void backup();
   void restore();
 

@@ -47,6 +47,9 @@ enum class Fault : uint8_t {
   fork,
   rejoin,
   interrupted_hand_in,
+  frozen_machine,
+  frozen_region,
+  frozen_handover,
   backup,
   restore,
 };
@@ -90,7 +93,7 @@ inline constexpr auto kFaultNames = std::to_array<std::string_view>({"lost datag
                                                                      "recoveries beside live holders",
                                                                      "rejoins",
                                                                      "interrupted hand-ins",
-                                                                     "backups",
+                                                                     "frozen machines", "frozen regions", "freezes in a handover", "backups",
                                                                      "restores"});
 static_assert(kFaultNames.size() == static_cast<size_t>(Fault::restore) + 1);
 

@@ -16,6 +16,7 @@ enum class Widening : uint8_t {
   foreign_folder,
   lone_recover,
   fork,
+  freeze,
   backup,
   restore
 };
@@ -29,6 +30,7 @@ inline constexpr auto kWidenings = std::to_array<std::pair<const char*, Widening
     {"foreign_folder", Widening::foreign_folder},
     {"lone_recover", Widening::lone_recover},
     {"fork", Widening::fork},
+    {"freeze", Widening::freeze},
     {"backup", Widening::backup},
     {"restore", Widening::restore},
 });

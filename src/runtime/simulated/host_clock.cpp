@@ -23,7 +23,7 @@ Time HostClock::now() const {
 }
 
 Time HostClock::reading() const {
-  return base_reading_ + std::chrono::floor<Duration>((thread_time() - base_time_) * rate_);
+  return frozen_ ? base_reading_ : base_reading_ + std::chrono::floor<Duration>((thread_time() - base_time_) * rate_);
 }
 
 Time HostClock::true_time_of(Time local) const {
@@ -54,7 +54,15 @@ void HostClock::post(std::function<void()> callback) {
   plan_wake();
 }
 
+void HostClock::freeze() {
+  set_reading(reading());
+  paused_ = frozen_ = true;
+}
+
 void HostClock::resume() {
+  if (std::exchange(frozen_, false)) {
+    set_reading(base_reading_);
+  }
   paused_ = false;
   plan_wake();
 }
@@ -63,7 +71,7 @@ void HostClock::reset() {
   timers_.clear();
   posted_.clear();
   backlog_.clear();
-  paused_ = false;
+  resume();
 }
 
 void HostClock::finish_running() {

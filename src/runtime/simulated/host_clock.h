@@ -26,6 +26,8 @@ class HostClock final : public Clock {
 
   // As SIGSTOP and SIGCONT: time passes, and events wait.
   void pause() { paused_ = true; }
+  // As a hypervisor's pause: until `resume`, events wait and the clock stands still.
+  void freeze();
   void resume();
   bool paused() const { return paused_; }
 
@@ -81,6 +83,7 @@ class HostClock final : public Clock {
   std::deque<std::function<void()>> posted_;
   std::deque<std::function<void()>> backlog_;
   bool paused_ = false;
+  bool frozen_ = false;
   bool running_ = false;
   bool timer_ran_last_ = false;
   mutable Time busy_until_;

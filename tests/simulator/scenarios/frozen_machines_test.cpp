@@ -1,0 +1,117 @@
+// Machines that are frozen with their clocks, and thaw together, give no answer from before.
+#include <gtest/gtest.h>
+
+#include "dht/context.h"
+#include "dht/routing_methods.h"
+#include "tests/simulator/freeze.h"
+
+namespace mosaic::simulator {
+namespace {
+
+constexpr size_t kImages = 12;
+
+struct Layout {
+  size_t peers;
+  size_t machines;
+  size_t regions;
+  // Zero for a whole region.
+  size_t frozen_machines;
+};
+
+std::ostream& operator<<(std::ostream& out, const Layout& layout) {
+  return out << layout.peers << "_peers_" << layout.frozen_machines << "_of_" << layout.machines << "_machines_"
+             << layout.regions << "_regions";
+}
+
+class FrozenMachines : public ::testing::TestWithParam<Layout> {
+ protected:
+  FrozenMachines()
+      : simulation(1, {.peers = GetParam().peers, .machines = GetParam().machines, .regions = GetParam().regions}) {
+    simulation.require_settling();
+    old_images = publish_new_images(simulation, kImages);
+    simulation.run_for(15s);
+  }
+
+  // The first of them does not hold the first word.
+  std::vector<Peer*> victims() {
+    Cluster& cluster = simulation.cluster;
+    const std::vector<Peer*> peers = cluster.running();
+    Peer& first = **std::ranges::find_if(peers, [](Peer* peer) { return !peer->answers_for(index::kFirstWord); });
+    std::vector<Peer*> chosen = {&first};
+    for (size_t next = 1; next < GetParam().frozen_machines; ++next) {
+      chosen.push_back(peers[(first.number + next) % peers.size()]);
+    }
+    if (GetParam().frozen_machines == 0) {
+      std::ranges::copy(peers_in_region_of(cluster, first), std::back_inserter(chosen));
+    }
+    return chosen;
+  }
+
+  void search_after_a_freeze(bool heals) {
+    Freeze freeze(simulation, victims());
+    freeze.write_meanwhile(old_images, 15s);
+    ASSERT_GT(freeze.writes_missed(), kImages / 4);
+    freeze.thaw();
+    if (heals) {
+      simulation.world.fabric().heal();
+    }
+    simulation.run_for(3s);
+  }
+
+  void split_the_first_word(Peer& peer) {
+    for (size_t left = kImages; left > 0; --left) {
+      (void)simulation.users.publish(peer, simulation.users.new_image());
+    }
+    ASSERT_TRUE(simulation.run_until([&] { return !peer.node->index().vocabulary().retirements().empty(); }, 1min));
+  }
+
+  // They reach everybody, but learn of no later epoch.
+  void thaw_in_ignorance(Freeze& freeze) {
+    using namespace dht::method;
+    simulation.censor.allow_all();
+    for (const Peer* peer : freeze.frozen()) {
+      for (const transport::Method method : {kLearn, kHeartbeat, kSurvey, kPropose, dht::kNewsMethod}) {
+        simulation.censor.forbid({.method = method, .from = peer->host.address()});
+        simulation.censor.forbid({.method = method, .to = peer->host.address()});
+      }
+    }
+    simulation.world.fabric().heal();
+    freeze.thaw();
+  }
+
+  void TearDown() override {
+    simulation.censor.allow_all();
+    simulation.world.fabric().heal();
+    simulation.require_full_recovery();
+    EXPECT_EQ(simulation.checker.violation(), std::nullopt);
+  }
+
+  Simulation simulation;
+  std::vector<Image*> old_images;
+};
+
+INSTANTIATE_TEST_SUITE_P(Layouts, FrozenMachines,
+                         ::testing::Values(Layout{5, 5, 1, 1}, Layout{12, 3, 1, 1}, Layout{24, 6, 1, 1},
+                                           Layout{24, 12, 1, 3}, Layout{24, 24, 3, 0}),
+                         ::testing::PrintToStringParamName());
+
+TEST_P(FrozenMachines, ThatHearOnlyEachOtherGiveNoOldAnswer) { search_after_a_freeze(/*heals=*/false); }
+
+TEST_P(FrozenMachines, ThatHearEverybodyGiveNoOldAnswer) { search_after_a_freeze(/*heals=*/true); }
+
+TEST_P(FrozenMachines, MissNoOldImageWhenASearchFromBeforeIsRedirectedToThem) {
+  const std::vector<Peer*> chosen = victims();
+  simulation.censor.forbid({.method = dht::kReadMethod, .from = chosen.front()->host.address()});
+  for (const Image* image : old_images) {
+    (void)simulation.users.look_up(*chosen.front(), *image);
+    (void)simulation.users.search_for_copy(*chosen.front(), *image);
+  }
+  simulation.run_for(1ms);
+  Freeze freeze(simulation, chosen);
+  split_the_first_word(*freeze.others().front());
+  thaw_in_ignorance(freeze);
+  simulation.run_for(3s);
+}
+
+}  // namespace
+}  // namespace mosaic::simulator
