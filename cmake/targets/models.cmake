@@ -10,6 +10,8 @@ add_model_test(voting_4_unsaved holds voting -DVOTERS=4 -DFORGETFUL=2 -DUNSAVING
 add_model_test(voting_3_of_more holds voting -DUNANIMOUS=1 -DFORGETFUL=2)
 add_model_test(leases holds leases)
 add_model_test(confirming holds confirming)
+add_model_test(vouching holds vouching)
+add_model_test(proving holds proving)
 add_model_test(succeeding holds succeeding)
 add_model_test(filling holds filling -DEPOCHS=3)
 add_model_test(returning holds filling -DEPOCHS=3 -DRETURNS=1)
@@ -27,6 +29,14 @@ foreach(rule STOP_RENEWING RESTARTED_GRANT_NOTHING WAIT_FOR_PROMISE LEARNING_IS_
 endforeach()
 foreach(rule ASK_AFTER_THE_QUESTION ACCEPTED_VOUCH_NOT RESTARTED_VOUCH_NOT VOUCH_FOR_OWN_EPOCH MAJORITY_VOUCHES)
   add_model_test(without_${rule} breaks confirming -DBROKEN=${rule})
+endforeach()
+foreach(rule COUNT_FROM_THE_POLL RELAY_ASKS_AFTER ALLOW_FOR_DRIFT LATEST_IS_OUT_OF_REACH END_IS_WITHIN_REACH
+             READING_BEFORE_THE_LEASE SAME_KEEPER OLD_SAMPLES_ARE_DROPPED ONE_CLOCK_RUNS NOTHING_IS_ACCEPTED)
+  add_model_test(vouching_without_${rule} breaks vouching -DBROKEN=${rule})
+endforeach()
+foreach(rule NOTES_AFTER_THE_START NOTES_AFTER_A_HANDOVER ENOUGH_MACHINES MACHINES_NOT_PEERS A_FAR_CLOCK
+             RECHECK_CONFIRMS RECHECK_OF_THE_SAME_ADMISSION)
+  add_model_test(proving_without_${rule} breaks proving -DBROKEN=${rule})
 endforeach()
 foreach(rule MAJORITIES_MEET LEARNED_STAND_NOT_BY)
   add_model_test(without_${rule} breaks succeeding -DBROKEN=${rule})

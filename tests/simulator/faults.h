@@ -93,7 +93,10 @@ inline constexpr auto kFaultNames = std::to_array<std::string_view>({"lost datag
                                                                      "recoveries beside live holders",
                                                                      "rejoins",
                                                                      "interrupted hand-ins",
-                                                                     "frozen machines", "frozen regions", "freezes in a handover", "backups",
+                                                                     "frozen machines",
+                                                                     "frozen regions",
+                                                                     "freezes in a handover",
+                                                                     "backups",
                                                                      "restores"});
 static_assert(kFaultNames.size() == static_cast<size_t>(Fault::restore) + 1);
 

@@ -93,7 +93,8 @@ void ReplicaChecker::check_record(Peer& peer, const Image& image, Moment now) {
   const Expected expected = image.history.of_image(read);
   const bool live = search::StoredRecord::read(peer.node->store(), image.picture.id).has_live_listing();
   // The lease comes last, since reading may reveal damage.
-  if (expected == (live ? Expected::absent : Expected::present) && peer.answers_for(image.picture.id.key) && !cluster_.may_misjudge_leases(peer) &&
+  if (expected == (live ? Expected::absent : Expected::present) && peer.answers_for(image.picture.id.key) &&
+      !cluster_.may_misjudge_leases(peer) &&
       !(checker_.is_forked() && has_been_rebuilt(cluster_, image.picture.id.key))) {
     checker_.report(live ? "promise 3" : "promise 2", image, read,
                     fmt::format("{} would answer that it is {}", peer.name(), live ? "listed" : "not listed"));
