@@ -1,6 +1,7 @@
-foreach(benchmark gossip_floods gossip_scale network_scale read_tail)
+foreach(benchmark gossip_floods gossip_scale network_scale read_proofs read_tail)
   add_executable(${benchmark} bench/${benchmark}.cpp)
   target_include_directories(${benchmark} PRIVATE ${CMAKE_SOURCE_DIR})
   target_link_libraries(${benchmark} PRIVATE mosaic_dht)
 endforeach()
 target_link_libraries(network_scale PRIVATE GTest::gtest)
+target_link_libraries(read_proofs PRIVATE GTest::gtest)
