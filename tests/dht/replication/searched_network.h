@@ -76,7 +76,7 @@ class SearchedNetwork {
   void set_loss(double loss) {
     world.fabric().set_links([this, loss](Address from, Address to) {
       const auto [one, other] = std::minmax(machines_.at(from.packed()), machines_.at(to.packed()));
-      const Duration near = one == other ? 100us : 10ms + (hash64(bytes_of(one), other) % 5000 * 1us);
+      const Duration near = one == other ? 100us : 10ms + Duration(hash64(bytes_of(one), other) % 5000);
       return simulated::Link{.delay = (other - one) % shape_.regions == 0 ? near : 75ms, .loss = loss};
     });
   }
