@@ -51,3 +51,15 @@ It costs a read for each live entry, and a write if that comes before its record
 - Texts without a record do not override a removal that the catalogue already has, even an older one.
 - A copied folder whose last log is cut short looks like an earlier copy: 167 of 180 images came, with the exit code 0. The other 21 ways of deleting or halving one of its store's files were named as damage.
 - A backup waits until a rebuilt range has its removals back, as reads do. That rule comes from reading, and has no test.
+
+## Three of those, ended later
+
+| fault | options | chosen, and why |
+| --- | --- | --- |
+| A carried tombstone in a backup | Drop an overtaken one: if the overtaker then dies with its first holder, the old listing outlives its replacement. Or leave it out of the catalogue alone: another holder's copy still has it | The first holder refuses it until the overtaking listing is done. Waits cannot form a ring, since each is for a lower stamp |
+| A log that is cut short | A mark at every clean stop: no released folder has one, nor does a killed peer's | A restore fails if a log ends within a frame. A folder from a power cut gives a false alarm. A cut exactly between two frames *is* an earlier copy |
+| Old copies, given oldest first, undid 3 and 10 of 30 removals | Sort the folders in the command: two commands defeat that. Trust versions across all lineages: an abandoned past undoes a removal | A copy states its lineage's length. Between two copies, the longer wins if its version agrees. The network's own statements state none |
+
+The last had a plain cause that we had missed: folders are copied while all peers are stopped, and every such restart begins a new lineage. So no two copies of one network ever shared one.
+
+The `busy` write stays, as a limit. A copied folder cannot know whether its last write reached anyone else, and leaving out such writes would lose acknowledged ones. With right calendars it can only pass a write that overlapped it.

@@ -70,6 +70,7 @@ struct DiskStore::Parts {
 
   Recovery recover_and_report() {
     const Recovery recovery = recover(files, contents);
+    totals.opened_torn = recovery.has_torn_log;
     if (recovery.damaged_log_bytes > 0 || recovery.unreadable_parts > 0) {
       ++totals.damage_found;
       runtime.log.warn(fmt::format(

@@ -44,6 +44,8 @@ struct StoreTotals {
   uint64_t bytes_written = 0;
   uint64_t syncs = 0;
   uint64_t damage_found = 0;
+  // A log ended within a write. On the peer's own disk that write was never acknowledged, but a copy may lack more.
+  bool opened_torn = false;
 };
 
 // Every read verifies what it returns. On damage it reports the loss to the `on_loss` handler before it returns, and

@@ -55,6 +55,7 @@ LogContents read_frames(const StoredFile& log) {
       ++offset;
     }
   }
+  contents.ends_within_frame = log.body.find_first_not_of('\0', last_good_end) != std::string_view::npos;
   return contents;
 }
 

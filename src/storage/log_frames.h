@@ -24,6 +24,8 @@ struct LogContents {
   std::vector<Frame> frames;
   // Unreadable bytes with good frames after them. Those at the very end are a torn write, which is no fault.
   uint64_t damaged_bytes = 0;
+  // A power cut can leave it so, and so can a copy that was cut short.
+  bool ends_within_frame = false;
 };
 
 LogContents read_frames(const StoredFile& log);

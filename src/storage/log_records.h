@@ -18,6 +18,7 @@ struct Recovery {
   uint64_t replayed_bytes = 0;
   uint64_t damaged_log_bytes = 0;
   size_t unreadable_parts = 0;
+  bool has_torn_log = false;
 };
 
 // Fills empty contents from the files, leaving out whatever is damaged.

@@ -107,6 +107,20 @@ def test_a_copied_folder_is_restored_with_what_it_had_set_aside(site):
     assert new.sure_tally(saved, near_copy) == {"found": 10}
 
 
+def test_a_copied_folder_whose_log_is_cut_short_is_named(site):
+    old, *_ = site.found(3)
+    saved = old.save_numbered(range(20))
+    stop(site.peers)
+    shutil.copytree(old.data, "cut")
+    log = max(Path("cut").glob("store-*.log"))
+    log.write_bytes(log.read_bytes().rstrip(b"\0")[:-1])
+    new, *_ = site.found(3)
+    done = new.run("restore", "cut")
+    assert done.returncode == 1 and "cut is cut off" in done.stderr
+    new.must("restore", old.data)
+    assert new.sure_tally(saved, near_copy) == {"found": 20}
+
+
 def test_a_backup_that_fails_leaves_the_last_one(site):
     first, *others = site.found(3)
     first.save_numbered(range(5))

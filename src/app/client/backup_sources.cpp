@@ -103,7 +103,7 @@ class CopiedFolder final : public BackupSource {
 
   std::optional<search::CopiedItem> next() override {
     while (page_.items.empty() && page_.next) {
-      page_ = search::export_page(store_, dht::Lineage::digest_in(store_), *page_.next, dht::Range().last());
+      page_ = search::export_page(store_, dht::Lineage::past_in(store_), *page_.next, dht::Range().last());
     }
     if (page_.items.empty()) {
       return std::nullopt;
@@ -114,10 +114,12 @@ class CopiedFolder final : public BackupSource {
   }
   double progress() const override { return page_.next ? static_cast<double>(page_.next->key) / 0x1p64 : 1; }
   std::optional<std::string> flaw() const override {
-    if (store_.totals().damage_found == 0) {
+    const storage::StoreTotals totals = store_.totals();
+    if (totals.damage_found == 0 && !totals.opened_torn) {
       return std::nullopt;
     }
-    return "is damaged, or was copied while its peer ran; the folders of other peers may have what it lacks";
+    return fmt::format("{}, or was copied while its peer ran; the folders of other peers may have what it lacks",
+                       totals.damage_found > 0 ? "is damaged" : "is cut off within a write");
   }
 
  private:

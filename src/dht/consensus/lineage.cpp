@@ -81,7 +81,10 @@ Lineage::Lineage(Context& context, const std::map<Key, Replica>& replicas)
   context_.rpc.check_lineage(this);
 }
 
-uint32_t Lineage::digest_in(const Store& store) { return digest_of(noted_in(store)); }
+uint64_t Lineage::past_in(const Store& store) {
+  const wire::Lineage lineage = noted_in(store);
+  return ((uint64_t{lineage.length()} + 1) << 32) | digest_of(lineage);
+}
 
 void Lineage::save() {
   if (std::exchange(digest_, digest_of(own_)) != digest_of(own_)) {

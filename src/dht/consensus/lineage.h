@@ -40,8 +40,8 @@ class Lineage final : public transport::LineageCheck {
   Lineage& operator=(const Lineage&) = delete;
   ~Lineage() override { context_.rpc.check_lineage(nullptr); }
 
-  // For a folder that no peer is using.
-  static uint32_t digest_in(const Store& store);
+  // For copies: the digest, and in the upper half the length plus one.
+  static uint64_t past_in(const Store& store);
 
   // Does nothing if this peer has a lineage.
   void found(uint64_t root);

@@ -46,7 +46,7 @@ std::optional<Frame> parse_frame(std::string_view bytes) {
 
 std::optional<CopiedItem> parse_item(std::string_view payload) {
   ByteReader reader(payload);
-  const auto lineage = reader.read<uint32_t>();
+  const auto lineage = reader.read<uint64_t>();
   std::optional<dht::Batch> entries = dht::Batch::parse(std::string(reader.rest()));
   return entries && !entries->empty() ? std::optional(CopiedItem{lineage, std::move(*entries)}) : std::nullopt;
 }

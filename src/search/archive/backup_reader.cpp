@@ -156,7 +156,7 @@ Task<wire::ExportReply> BackupReader::serve(Request request) {
     co_return reply;
   }
   reply.set_done(true);
-  reply.set_lineage(dht_.lineage().digest());
+  reply.set_lineage(dht::Lineage::past_in(store_));
   for (const CopiedItem& item : page->items) {
     reply.add_items(item.entries.bytes());
   }
@@ -169,7 +169,7 @@ Task<wire::ExportReply> BackupReader::serve(Request request) {
 
 ExportPage BackupReader::export_asked(const Request& request) {
   const dht::Key key{request.key()};
-  const uint32_t lineage = dht_.lineage().digest();
+  const uint64_t lineage = dht::Lineage::past_in(store_);
   if (request.scope() == Request::LISTING) {
     const std::optional<layout::ParsedName> name = layout::parse_name({.key = key, .name = request.name()});
     std::optional<CopiedItem> item =

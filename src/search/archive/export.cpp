@@ -124,7 +124,7 @@ Step read_item(storage::DiskStore& store, const ExportCursor& at) {
 
 }  // namespace
 
-ExportPage export_page(storage::DiskStore& store, uint32_t lineage, ExportCursor from, dht::Key last,
+ExportPage export_page(storage::DiskStore& store, uint64_t lineage, ExportCursor from, dht::Key last,
                        size_t max_items) {
   ExportPage page;
   size_t bytes = 0;
@@ -144,7 +144,7 @@ ExportPage export_page(storage::DiskStore& store, uint32_t lineage, ExportCursor
   return page;
 }
 
-std::optional<CopiedItem> export_listing(storage::DiskStore& store, uint32_t lineage, ImageId id, layout::Slot slot) {
+std::optional<CopiedItem> export_listing(storage::DiskStore& store, uint64_t lineage, ImageId id, layout::Slot slot) {
   RecordItem item(store, StoredRecord::read_for(store, id, {slot.publisher}));
   for (const std::string& name :
        {layout::tombstone_name(id, slot.publisher), layout::slot_name(layout::kListingKind, id, slot)}) {

@@ -28,12 +28,12 @@ struct ExportPage {
 inline constexpr size_t kMaxExportPageBytes = size_t{64} * 1024;
 inline constexpr size_t kMaxExportPageItems = 1024;
 
-// The next items up to the end of key `last`. `lineage` is the digest of the store's. What is damaged is left out, and
+// The next items up to the end of key `last`. `lineage` is the store's. What is damaged is left out, and
 // the store reports it.
-ExportPage export_page(storage::DiskStore& store, uint32_t lineage, ExportCursor from, dht::Key last,
+ExportPage export_page(storage::DiskStore& store, uint64_t lineage, ExportCursor from, dht::Key last,
                        size_t max_items = kMaxExportPageItems);
 
 // What the record has of one listing, live or ended. Nothing if it has never heard of it.
-std::optional<CopiedItem> export_listing(storage::DiskStore& store, uint32_t lineage, ImageId id, layout::Slot slot);
+std::optional<CopiedItem> export_listing(storage::DiskStore& store, uint64_t lineage, ImageId id, layout::Slot slot);
 
 }  // namespace mosaic::search

@@ -11,8 +11,8 @@ inline constexpr size_t kMaxCopiedItemBytes = size_t{176} * 1024;
 
 // Entries under one key, copied out of a store, that can be merged into any network by themselves and in any order.
 struct CopiedItem {
-  // The digest of the lineage whose versions they have.
-  uint32_t lineage = 0;
+  // The lineage whose versions they have: its digest, or all that `Lineage::past_in` says of it.
+  uint64_t lineage = 0;
   dht::Batch entries;
 };
 

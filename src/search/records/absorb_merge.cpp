@@ -1,5 +1,6 @@
 #include "search/records/absorb_merge.h"
 
+#include <algorithm>
 #include <compare>
 
 namespace mosaic::search {
@@ -8,13 +9,25 @@ namespace {
 
 constexpr auto kInDoubt = std::partial_ordering::unordered;
 
-// Versions alone order only the statements of one past.
+// The upper half of `past` is 1, plus what `Lineage::past_in` has there.
+uint32_t digest_of_past(const LooseStatement& any) { return static_cast<uint32_t>(any.statement.past()); }
+uint64_t length_of_past(const LooseStatement& any) { return any.statement.past() >> 32; }
+
+// Versions alone order only the statements of one past. But each restart of all begins another, and folders are copied
+// at such a restart. So two copies count as one history if the one after more restarts also has the higher version. A
+// network states no length for its own statements, so no abandoned past overrides those.
+bool share_a_history(const LooseStatement& one, const LooseStatement& other, std::strong_ordering by_version) {
+  const uint64_t a = length_of_past(one);
+  const uint64_t b = length_of_past(other);
+  return digest_of_past(one) == digest_of_past(other) || (std::min(a, b) > 1 && a != b && (a <=> b) == by_version);
+}
+
 std::partial_ordering compare(const LooseStatement& one, const LooseStatement& other,
                               Rank (LooseStatement::*rank)() const) {
   const Rank a = (one.*rank)();
   const Rank b = (other.*rank)();
   const bool are_unstamped = a.stamp == Stamp::none && b.stamp == Stamp::none;
-  return are_unstamped && one.statement.past() != other.statement.past() ? kInDoubt : a <=> b;
+  return are_unstamped && !share_a_history(one, other, a <=> b) ? kInDoubt : a <=> b;
 }
 
 std::partial_ordering compare_fates(const LooseStatement& one, const LooseStatement& other) {
@@ -57,11 +70,11 @@ bool merge_into(LooseStatement& kept, const LooseStatement& offered) {
 
 }  // namespace
 
-LooseStatement::LooseStatement(const wire::Statement& stored, dht::Version stored_at, uint32_t lineage)
+LooseStatement::LooseStatement(const wire::Statement& stored, dht::Version stored_at, uint64_t lineage)
     : statement(portable(stored, stored_at)) {
   if (rank_of_fate().stamp == Stamp::none && statement.past() == 0) {
     // A network from before lineages has the digest zero.
-    statement.set_past((uint64_t{1} << 32) | lineage);
+    statement.set_past((uint64_t{1} << 32) + lineage);
   }
 }
 

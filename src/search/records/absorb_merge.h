@@ -12,8 +12,8 @@ namespace mosaic::search {
 
 // A listing or a tombstone, apart from any network's versions.
 struct LooseStatement {
-  // `lineage` is the digest of the one in which it has the version `stored_at`.
-  LooseStatement(const wire::Statement& stored, dht::Version stored_at, uint32_t lineage);
+  // `lineage` is the one in which it has the version `stored_at`, as in a CopiedItem.
+  LooseStatement(const wire::Statement& stored, dht::Version stored_at, uint64_t lineage);
 
   bool is_listing() const { return !statement.removed(); }
   Rank rank() const { return rank_of(statement, dht::Version::none); }

@@ -24,7 +24,7 @@ dht::Batch record_behind(const dht::Entry& catalogue_entry) {
   return entries;
 }
 
-std::optional<Offer> parse_record(const dht::Batch& entries, uint32_t lineage) {
+std::optional<Offer> parse_record(const dht::Batch& entries, uint64_t lineage) {
   Offer offer;
   std::map<std::string, std::string_view> values;
   for (const dht::Entry& entry : entries) {

@@ -245,6 +245,16 @@ std::optional<Objection> object_to_overtaken(storage::DiskStore& store, const dh
   return std::nullopt;
 }
 
+// A carried tombstone cannot be signed lower. So it waits until every holder and the catalogue have the listing that
+// has overtaken it, and then lies nowhere.
+std::optional<Objection> object_to_carried(storage::DiskStore& store, const dht::Entry& entry, Rank rank) {
+  const layout::ParsedName name = *layout::parse_name(entry);
+  const StoredRecord record = StoredRecord::read_for(store, name.id, {*name.publisher});
+  const StoredListing* live = name.name ? live_listing(record, {*name.publisher, *name.name}) : nullptr;
+  const bool will_be_done = live != nullptr && !record.is_done(store, *live) && record.read_body(store);
+  return will_be_done ? object_to_overtaken(store, entry, rank) : std::nullopt;
+}
+
 // A statement must outrank each of a lower version that it can end or follow, or a merge would put that back.
 std::optional<Objection> object_to_stamp(storage::DiskStore& store, const dht::Entry& entry, Rank rank) {
   const layout::ParsedName name = *layout::parse_name(entry);
@@ -331,6 +341,9 @@ std::optional<Objection> object_to(storage::DiskStore& store, const dht::Entry& 
     // One that a listing carries was signed once, and whoever sends it could not meet an objection.
     const bool was_carried = counts_as_replaced(rank) && !statement->has_only_after();
     is_fresh = statement->claim() != 0 || (is_fresh && !was_carried);
+    if (was_carried && !is_fresh && !was_merged) {
+      return object_to_carried(store, entry, rank);
+    }
     objection = is_fresh ? object_to_tombstone(store, entry, *statement) : std::nullopt;
   }
   if (!objection && is_fresh) {

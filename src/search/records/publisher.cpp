@@ -255,11 +255,19 @@ Task<Outcome<bool>> Publisher::end_replaced(PublishJob* job) {
     co_return false;
   }
   if (!is_saved(result) ||
-      !is_saved(co_await names_.end(name, job->replaced_earlier, {.stamp = job->stamp}, while_awaited)) ||
-      !is_saved(co_await save_tombstones(&dht_, job->owed_tombstones(), while_awaited))) {
+      !is_saved(co_await names_.end(name, job->replaced_earlier, {.stamp = job->stamp}, while_awaited))) {
     co_return not_all_ended();
   }
-  co_return true;
+  for (;;) {
+    const dht::WriteResult owed = co_await save_tombstones(&dht_, job->owed_tombstones(), while_awaited);
+    if (is_saved(owed)) {
+      co_return true;
+    }
+    if (stamps_of_overtakers(owed).empty()) {
+      co_return not_all_ended();
+    }
+    co_await Sleep(runtime_.clock, 100ms);
+  }
 }
 
 Task<Outcome<dht::Version>> Publisher::save_record(PublishJob* job) {

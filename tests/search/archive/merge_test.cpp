@@ -119,14 +119,15 @@ TEST_F(Forks, AnEditDuringAMergeUndoesNoRemoval) {
 // As a release without stamps stored them.
 class Unstamped : public testing::Test {
  protected:
-  CopiedItem listing(uint32_t lineage, uint64_t version) const {
+  static uint64_t after_restarts(uint64_t count) { return ((count + 1) << 32) | count; }
+  CopiedItem listing(uint64_t lineage, uint64_t version) const {
     CopiedItem item{.lineage = lineage};
     record.add_to(item.entries, dht::Version{version});
     add_listing(item.entries, key, record, dht::Version{version},
                 {.label = {.name = "a", .title = std::to_string(version)}});
     return item;
   }
-  CopiedItem removal(uint32_t lineage, uint64_t version, const std::optional<std::string>& name) const {
+  CopiedItem removal(uint64_t lineage, uint64_t version, const std::optional<std::string>& name) const {
     CopiedItem item{.lineage = lineage};
     add_tombstone(item.entries, key, record.id, dht::Version{version}, name, Stamp::none);
     return item;
@@ -145,6 +146,33 @@ TEST_F(Unstamped, StatementsOfOnePastAreOrderedByVersion) {
     EXPECT_EQ(network.restore({listing(7, 100), removal(7, 96, name), listing(7, 98)}).undecided, 0);
     EXPECT_EQ(network.texts(1), Texts{"a=100"});
   }
+}
+
+TEST_F(Unstamped, SuccessiveCopiesGiveTheSameInEitherOrder) {
+  for (const std::optional<std::string>& name : both_removals) {
+    Backup copies = {listing(after_restarts(1), 90), listing(after_restarts(2), 92)};
+    for (const Texts& expected : {Texts{"a=92"}, Texts()}) {
+      for (const Backup& order : {copies, Backup(copies.rbegin(), copies.rend())}) {
+        BackedUpNetwork network;
+        EXPECT_EQ(network.restore(order).undecided, 0);
+        EXPECT_EQ(network.texts(1), expected);
+      }
+      copies.push_back(removal(after_restarts(3), 94, name));
+    }
+  }
+}
+
+TEST_F(Unstamped, ACopyThatRanOnWithFewerRestartsUndoesNoRemoval) {
+  BackedUpNetwork network;
+  EXPECT_EQ(network.restore({removal(after_restarts(2), 92, "a"), listing(after_restarts(1), 100)}).undecided, 1);
+  EXPECT_EQ(network.texts(1), Texts());
+}
+
+TEST_F(Unstamped, NoCopyUndoesTheNetworksOwnRemoval) {
+  BackedUpNetwork network;
+  network.world.run(network.node(kOurs).dht().write(removal(0, 92, "a").entries, {.deadline = network.soon()}));
+  EXPECT_EQ(network.restore({listing(after_restarts(50), 100)}).undecided, 1);
+  EXPECT_EQ(network.texts(1), Texts());
 }
 
 TEST_F(Unstamped, AListingOfAnotherPastUndoesNoRemoval) {

@@ -1,6 +1,9 @@
 // A write that another has overtaken may lie in the catalogue for a moment. A backup of that moment must change
 // nothing.
 #include "dht/consensus/lineage.h"
+#include "search/records/names.h"
+#include "search/records/statement.h"
+#include "search/records/write_failures.h"
 #include "tests/search/archive/backed_up_network.h"
 
 namespace mosaic::search {
@@ -104,6 +107,32 @@ TEST_F(OvertakenWrite, APublishUndoesNoRemoval) { expect_restores_to_change_noth
 TEST_F(OvertakenWrite, APublishOutranksNoOther) { expect_restores_to_change_nothing(Write::publish, Write::publish); }
 TEST_F(OvertakenWrite, ARemovalEndsNoPublish) { expect_restores_to_change_nothing(Write::remove, Write::publish); }
 TEST_F(OvertakenWrite, AReplacementEndsNoPublish) { expect_restores_to_change_nothing(Write::replace, Write::publish); }
+
+TEST(CarriedTombstone, LiesNowhereThatTheOvertakingPublishHasYetToReach) {
+  BackedUpNetwork network;
+  network.add(1, {.name = "a"});
+  dht::Dht& dht = network.node(kDistant).dht();
+  const PublisherKey key(RecordNetwork::kOurKey);
+  const NewRecord record = NewRecord::of(picture(1));
+  const auto take_version = [&] { return network.world.run(dht.take_version(record.id.key, network.soon())).value(); };
+  const Stamp stamp = stamp_after(Stamp::none, network.world.host(kDistant).runtime().clock);
+  dht::Batch tombstone;
+  add_tombstone(tombstone, key, record.id, dht::just_after(take_version()), "a", just_after(stamp));
+  dht::Batch overtaker;
+  const dht::Version stored =
+      network.stored_at(network.holders_of(record.id).front(), record.id).listings.at(0).version;
+  add_listing(overtaker, key, record, take_version(),
+              {.label = {.name = "a", .title = "again"}, .stamp = stamp, .amends = stored});
+  ASSERT_TRUE(is_saved(network.world.run(dht.write(overtaker, {.deadline = network.soon()}))));
+
+  const auto send = [&] { return network.world.run(save_tombstones(&dht, tombstone, {.deadline = network.soon()})); };
+  send();
+  const Backup caught = network.back_up();
+  network.world.run_for(RecordNetwork::kTidyTime);
+  EXPECT_TRUE(is_saved(send()));
+  network.restore(caught);
+  EXPECT_EQ(network.texts(1), BackedUpNetwork::Texts{"a=again"});
+}
 
 }  // namespace
 }  // namespace mosaic::search
