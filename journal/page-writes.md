@@ -18,13 +18,16 @@ The typed text is not lost: "Edit again" beside the failure brings it back. Clea
 | Tell other tabs, by a `BroadcastChannel` | It misses other browsers, the commands and Python. |
 | A retry never sends texts to an existing listing | It needs no state. But "Continue" in a batch that retitles 500 pictures would then retitle none. |
 | Compare the texts with those at the confirmation | A title that the lost try changed, and that somebody changed back, looks untouched. |
-| Compare the listings' versions | **Chosen.** If they differ, the listing keeps its texts, and the report says so. |
-| A precondition on the publish | It would also cover the time of the upload. But the page learns a picture's id only from the publish, and a write that overlaps another may come second anyway. |
+| Read the versions after the confirmation, and compare them before each upload | Built, and wrong twice. It missed a change made before a long batch had been read, and one made during the upload. |
+| Compare the listing's stamp with the time of the confirmation | It would rest on calendars. |
+| Let the user confirm only once all are read | 500 names over a long line take minutes, though most need no version. |
+| Send the versions that were read *before* the confirmation, as `seen=` | **Chosen.** |
 
-It holds for a file that merely waits in a long batch too. That costs two reads of the catalogue for each file, and two more for each listing of its name.
+We had ruled out a precondition, since the page learns a picture's id only from the publish. But it needs no id: it sends the versions of all the name's listings and endings.
+The coordinator refuses to change or undo any other, and the first holder already refuses a write that amends a listing which is no longer the live one.
 
-A listing that came and went during a pause leaves nothing to compare. So "Retry" and "Continue" always send `unless_removed`. Someone who publishes a removed picture anew,
-and needs a retry, must choose the file again. The report says so.
+The page reads from the moment the files are chosen. A name that it has not read in time has an empty list, which is enough for a new picture, or one whose texts stay.
+For the rest, the refusal gives the version, and one button sends them again with it. That costs a second upload. It is also the only way past a removal by id under a name that the picture never had, which no catalogue shows.
 
 ## Thumbnails
 

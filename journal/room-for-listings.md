@@ -28,9 +28,21 @@ A rename did the same. So did a second name whose tag sorted first, since the an
 | A mark for each newcomer | A key that first leaves a tombstone would not look new. |
 | A mark when a publisher writes again beside others | **Chosen.** It costs one round trip without a sync, once. A lone publisher needs none, since any other comes later still. |
 
+## Publishers who come late
+
+An owner who came after 16 keys with the longest texts was left out of a search that passed for complete. `other_listings` counted only what one answer held.
+
+| option | verdict |
+| --- | --- |
+| Shorten the texts, or give only the keys | The client would show texts that nobody wrote. |
+| Call every such answer `partial` | A popular picture with 700 honest publishers would never be complete. |
+| Read on, in pages with one listing of each publisher, and call it `partial` only past 16 pages or the deadline | **Chosen.** Each page is a round trip, which only searches that find a crowded image pay. |
+
+No bounded answer can hold all keys, and nothing tells an owner from a squatter. So about 240 keys can keep the searches for one picture `partial`, as a thousand twins can.
+The holder counts listings itself, up to 4 MiB. By pages, a crowd could have made the owner's removal run out of time.
+
 ## What remains
 
-- An owner who comes after 16 keys with the longest texts is only in the pages. Nothing tells it from a seventeenth.
 - A backup carries no seniority, so a new network orders publishers as the restore reaches them. Stamps would not do: each publisher signs its own.
 - A pass over the names in memory, and the ended listings that a read meets, still grow with the crowd. Backups, merges and repairs read a record whole.
 - A member can still fill disks, as it can by publishing images. Only blocking or expelling would end that.

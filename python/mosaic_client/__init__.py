@@ -89,6 +89,8 @@ class Removal:
     other_listings: int
     at_least: bool = False
     """If true, an earlier try that was answered `busy` may have removed more."""
+    more_listings: bool = False
+    """If true, the other listings were too many to count, and `other_listings` is a lower bound."""
 
 
 @dataclass(frozen=True)
@@ -145,7 +147,7 @@ def _listings_of(image: Mapping[str, Any]) -> list[Listing]:
 
 
 def _removal(answer: Mapping[str, Any]) -> Removal:
-    return Removal(answer["removed"], answer["other_listings"], answer.get("at_least", False))
+    return Removal(answer["removed"], answer["other_listings"], answer.get("at_least", False), "more_listings" in answer)
 
 
 def _response_of(response: http.client.HTTPResponse) -> _Response:

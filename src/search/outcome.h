@@ -23,6 +23,9 @@ struct Failure {
   Kind kind = Kind::busy;
   // What is wrong and what to do.
   std::string message;
+  // Of a write that was refused for it: the version of a listing, or of its end, that the client has not seen.
+  std::string unseen_version{};
+  bool unseen_is_ending = false;
 };
 
 inline Failure bad_request(std::string message) { return {Failure::Kind::bad_request, std::move(message)}; }

@@ -25,3 +25,4 @@ def test_all_listings_of_a_crowded_image_can_be_read(site):
     shown = json.loads(command("get", image_id, "--json", "--peer", owner.url).stdout)
     assert sorted(listing["name"] for listing in shown["listings"]) == [*names, "own"]
     assert "more_listings" not in shown
+    assert client.remove(image_id).other_listings == len(names)

@@ -75,6 +75,7 @@ def test_a_publisher_learns_what_it_has_listed_and_removed(api, descriptors):
         "ended": ended,
         "any_name_removed": True,
         "name_removed": True,
+        "name_tag": ended[0]["name_tag"],
     }
     assert not mine("name=b")["name_removed"]
     publish_unless_removed("a", 404)

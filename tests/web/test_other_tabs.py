@@ -112,3 +112,28 @@ def test_a_retry_still_gives_its_texts_where_it_undoes_nothing(page, network, tm
     page.click("Retry the 1 that failed")
     assert report(page) == "Published 1 of 1 picture."
     assert sorted(saved_titles(network, path.name)) == ["New", "Other"][: 1 + namesake_appears]
+
+
+@pytest.mark.parametrize("title", ["Corrected", None])
+@pytest.mark.parametrize("held", ["listings?name=", "images?name="])
+def test_a_change_just_after_the_confirmation_stays_until_it_is_overridden(page, network, tmp_path, held, title):
+    path = paint(tmp_path / f"raced-{held[0]}-{title}.jpg", village(106))
+    publish_elsewhere(network, path, "Old")
+    page.enter_token()
+    page.browser.execute_script(f"""
+        const realFetch = fetch, opened = new Promise((resolve) => (window.letThrough = resolve));
+        window.fetch = async (url, options) => {{
+          if (url.includes("{held}")) (window.isHeld = true), await opened;
+          else if (options.method === "POST") await opened;
+          return realFetch(url, options);
+        }};""")
+    page.one("#publish-files").send_keys(str(path))
+    page.one("#publish-title").send_keys("Of the batch", Keys.ENTER)
+    page.until(lambda: page.browser.execute_script("return window.isHeld"))
+    titles = change_elsewhere(network, path.name, title)
+    page.browser.execute_script("letThrough()")
+    report(page)
+    assert saved_titles(network, path.name) == titles
+    page.click("Publish the 1 changed or removed anyway")
+    page.until_it_says("Published 1 of 1 picture.")
+    assert saved_titles(network, path.name) == ["Of the batch"]

@@ -38,6 +38,7 @@ def type_title(page, title, *keys, opening=None):
 
 def publish_by_page(page, path, title=""):
     page.one("#publish-files").send_keys(str(path))
+    page.until(lambda: not page.one("#publish-files").get_attribute("aria-busy"))
     page.one("#publish-title").send_keys(title, Keys.ENTER)
 
 

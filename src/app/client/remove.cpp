@@ -16,6 +16,11 @@
 namespace mosaic::app::client {
 namespace {
 
+std::string other_listings(const Json& counts) {
+  return (counts.contains("more_listings") ? "at least " : "") +
+         counted(counts.at("other_listings").get<size_t>(), "listing");
+}
+
 std::string describe(const Json& result) {
   if (result["status"] == "duplicate") {
     return shown(result["file"]) + ": the same image as another that was given\n";
@@ -24,14 +29,13 @@ std::string describe(const Json& result) {
     return fmt::format("ignored: {}: {}\n", shown(result["file"]), shown(result["message"]));
   }
   const size_t removed = result["removed"];
-  const size_t left = result["other_listings"];
   std::string line = fmt::format(
       "{}: {}", shown(result["file"]),
       removed > 0 ? (result.contains("at_least") ? "removed at least " : "removed ") + counted(removed, "listing")
                   : "is no longer listed");
-  if (left > 0) {
+  if (result["other_listings"] > 0) {
     line += fmt::format("; searches still find it through {}, of other publishers or under other names",
-                        counted(left, "listing"));
+                        other_listings(result));
   }
   if (const size_t others = result.value("others_of_this_name", 0); others > 0) {
     line += fmt::format("; keeps {} of its name, which `remove --name` would take too", counted(others, "other image"));
@@ -108,15 +112,15 @@ Json result_for_old_name(PeerClient& peer, const std::string& name) {
   return result;
 }
 
-Rejected not_listed(const InputFile& file, size_t other_listings) {
+Rejected not_listed(const InputFile& file, const Json& counts) {
   std::string message = "nothing was removed: you have no listing of this image";
   if (!id_in_place_of(file)) {
     message +=
         ". If the file has changed since, remove it by the id that `mosaic list` shows, or by --name, which takes "
         "every image of that name";
   }
-  if (other_listings > 0) {
-    message += fmt::format(". It has {} that only other publishers can remove", counted(other_listings, "listing"));
+  if (counts["other_listings"] > 0) {
+    message += fmt::format(". It has {} that only other publishers can remove", other_listings(counts));
   }
   return {"not_found", message};
 }
@@ -349,7 +353,7 @@ class Removal {
                                  result.unread->what()));
     }
     throw options_.under ? Rejected("not_found", "nothing was removed: you have no such listing of this image")
-                         : not_listed(files_[position], result.counts["other_listings"]);
+                         : not_listed(files_[position], result.counts);
   }
 
   const RemoveOptions& options_;

@@ -54,8 +54,8 @@ constexpr std::array kRoutes = {
     Route{.method = "POST",
           .path = "/v1/images",
           .handler = publish_image,
-          .parameters =
-              "name title url rights thumbnail replace replaces unless_removed unless_removed_after page deadline_ms",
+          .parameters = "name title url rights thumbnail replace replaces unless_removed unless_removed_after seen "
+                        "page deadline_ms",
           .time_limit = kWriteTime,
           .needs_token = true,
           .body = Body::image},

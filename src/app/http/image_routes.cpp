@@ -94,7 +94,11 @@ Outcome<HttpResponse> respond(const Outcome<search::Removal>& removal) {
   if (!removal) {
     return removal.failure();
   }
-  return saved_response({{"removed", removal->removed}, {"other_listings", removal->other_listings}});
+  Json answer = {{"removed", removal->removed}, {"other_listings", removal->other_listings}};
+  if (removal->has_uncounted_listings) {
+    answer["more_listings"] = true;
+  }
+  return saved_response(answer);
 }
 
 std::optional<search::PublisherId> read_publisher(Parameters& parameters, std::string_view name) {
@@ -114,16 +118,21 @@ search::ListingEdit read_edit(Parameters& parameters) {
               parameters.text("thumbnail") ? std::optional(!parameters.flag("thumbnail")) : std::nullopt};
 }
 
-std::optional<std::set<search::ImageId>> parse_ids(std::string_view text) {
-  std::set<search::ImageId> ids;
+template <typename T>
+std::optional<std::set<T>> parse_list(std::string_view text) {
+  std::set<T> items;
   do {
-    const std::optional<search::ImageId> id = search::ImageId::parse(take_until(text, ","));
-    if (!id || ids.size() == search::kTombstonesAtOnce) {
+    const std::optional<T> item = T::parse(take_until(text, ","));
+    if (!item || items.size() == search::kTombstonesAtOnce) {
       return std::nullopt;
     }
-    ids.insert(*id);
+    items.insert(*item);
   } while (!text.empty());
-  return ids;
+  return items;
+}
+
+std::optional<std::set<search::Rank>> parse_versions(std::string_view text) {
+  return text.empty() ? std::set<search::Rank>() : parse_list<search::Rank>(text);
 }
 
 // Tells which page was read, if the file has others.
@@ -141,11 +150,17 @@ Reply publish_image(Call call) {
   search::ListingEdit edit = read_edit(call.parameters);
   edit.unless_removed_after = read_version(call.parameters, "unless_removed_after");
   edit.unless_removed = call.parameters.flag("unless_removed") || edit.unless_removed_after;
-  auto only = call.parameters.parsed(
-      "replaces", fmt::format("1 to {} images' ids, separated by commas", search::kTombstonesAtOnce), parse_ids);
+  auto only = call.parameters.parsed("replaces",
+                                     fmt::format("1 to {} images' ids, separated by commas", search::kTombstonesAtOnce),
+                                     parse_list<search::ImageId>);
+  edit.seen = call.parameters.parsed(
+      "seen", fmt::format("up to {} versions, separated by commas", search::kTombstonesAtOnce), parse_versions);
   const bool replace = call.parameters.flag("replace") || only;
   if (call.parameters.failure()) {
     co_return *call.parameters.failure();
+  }
+  if (edit.seen && (replace || edit.unless_removed)) {
+    co_return bad_request("seen cannot be combined with a replacement or with unless_removed");
   }
   if (replace && edit.name.empty()) {
     co_return bad_request("a replacement needs a name, to tell which earlier listings this one replaces");
@@ -289,15 +304,19 @@ Reply get_own_listings(Call call) {
   }
   Json answer = {{"id", call.id.text()},
                  {"listings", std::move(listings)},
-                 {"other_listings", record->fewest_listings() - own.listings.size()},
+                 {"other_listings", record->counted_listings - own.listings.size()},
                  {"ended", std::move(ended)},
                  {"removed", own.removed},
                  {"any_name_removed", own.any_name_removed}};
+  if (record->has_uncounted_listings) {
+    answer["more_listings"] = true;
+  }
   if (own.removed_at) {
     answer["removed_version"] = own.removed_at->text();
   }
   if (name) {
     answer["name_removed"] = own.name_removed;
+    answer["name_tag"] = search::to_hex(bytes_of(search::layout::tag_of(*name)));
   }
   co_return json_response(answer);
 }

@@ -44,7 +44,11 @@ Failure BodyLimit::refusal() const {
 
 HttpResponse HttpResponse::of(const Failure& failure) {
   const ErrorCode code = code_of(failure.kind);
-  HttpResponse response = json_response({{"error", code.name}, {"message", failure.message}});
+  Json answer = {{"error", code.name}, {"message", failure.message}};
+  if (!failure.unseen_version.empty()) {
+    answer[failure.unseen_is_ending ? "ended_at" : "changed_at"] = failure.unseen_version;
+  }
+  HttpResponse response = json_response(answer);
   response.status = code.status;
   response.headers = code.headers;
   return response;

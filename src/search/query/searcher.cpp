@@ -15,6 +15,9 @@ namespace {
 // Leftovers beyond these wait for the next search that meets them.
 constexpr size_t kMaxErasures = 32;
 constexpr Duration kErasureTime = 10s;
+// For the crowded images among a search's results: some 240 publishers with the longest texts, or 10,000 with usual
+// ones.
+constexpr size_t kMaxPagesOfPublishers = 16;
 
 std::optional<Failure> check_options(const SearchOptions& options) {
   if (options.k < 1 || options.k > kMaxResults) {
@@ -99,7 +102,21 @@ Task<Outcome<SearchAnswer>> Searcher::search(Query query) {
       erasures_.spawn(erase(std::move(leftovers)));
     }
   }
+  if (answer) {
+    co_await show_all_publishers(&*answer, query.options.exclude_publisher, deadline);
+  }
   co_return answer;
+}
+
+Task<> Searcher::show_all_publishers(SearchAnswer* answer, std::optional<PublisherId> excluded, Time deadline) {
+  size_t pages_left = kMaxPagesOfPublishers;
+  for (SearchResult& result : answer->results) {
+    if (Record& record = result.record; record.has_more_publishers) {
+      co_await records_.add_missing_publishers(&record, &pages_left, deadline);
+      std::erase_if(record.listings, [&](const Listing& listing) { return listing.publisher == excluded; });
+      answer->unverified += record.has_more_publishers ? 1 : 0;
+    }
+  }
 }
 
 Task<Outcome<QueryImage>> Searcher::read_stored(ImageId id, Time deadline) {

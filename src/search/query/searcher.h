@@ -35,6 +35,8 @@ class Searcher {
 
  private:
   Task<Outcome<QueryImage>> read_stored(ImageId id, Time deadline);
+  // Or else makes the answer partial.
+  Task<> show_all_publishers(SearchAnswer* answer, std::optional<PublisherId> excluded, Time deadline);
   Task<> erase(Leftovers leftovers);
 
   Runtime& runtime_;

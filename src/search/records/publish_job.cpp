@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "search/records/write_failures.h"
+
 namespace mosaic::search {
 
 namespace {
@@ -128,6 +130,9 @@ std::optional<Failure> PublishJob::meet(Objection objection) {
       stored_thumbnail = std::move(objection.thumbnail);
       if (needs_live_listing(*this) && stored.version == dht::Version::none) {
         return just_removed();
+      }
+      if (stored.version != dht::Version::none && edit.has_missed(stored.rank) && label() != stored.label) {
+        return not_seen(stored.rank, false);
       }
       return std::nullopt;
     case Objection::Kind::loses_seniority:

@@ -33,11 +33,13 @@ Failure not_listed(ImageId id) {
       fmt::format("you have no listing of this image under that name; GET /v1/images/{} shows its names", id.text())};
 }
 
-// Whether `unless_removed` refuses the publish.
-bool would_undo_removal(const OwnState& own, const ListingEdit& edit) {
-  const auto ending = std::ranges::find(own.ended, layout::tag_of(edit.name), &OwnEnding::name);
-  const std::optional<Rank> removed_at = ending != own.ended.end() ? ending->rank : own.removed_at;
-  return own.find(edit.name) == nullptr && removed_at > edit.unless_removed_after;
+// Of the removal or replacement that a publish of that name would undo.
+std::optional<Rank> rank_of_ending(const OwnState& own, const std::string& name) {
+  if (own.find(name) != nullptr) {
+    return std::nullopt;
+  }
+  const auto ending = std::ranges::find(own.ended, layout::tag_of(name), &OwnEnding::name);
+  return ending != own.ended.end() ? ending->rank : own.removed_at;
 }
 
 std::optional<Failure> check_sizes(const vision::Features& features, const ListingEdit& edit) {
@@ -161,13 +163,22 @@ Task<Outcome<Published>> Publisher::draft_and_save(vision::Features features, Pu
   }
   job.record = std::move(*drafted);
   job.brought_detail = job.record.geometry().detail();
-  if (job.edit.unless_removed) {
+  if (job.edit.unless_removed || job.edit.seen) {
     const Outcome<Record> record = co_await read_own(job.record.id, job.edit.name, job.limit.deadline);
     if (!record) {
       co_return record.failure();
     }
     job.was_listed = record->own.find(job.edit.name) != nullptr;
-    if (would_undo_removal(record->own, job.edit)) {
+    const std::optional<Rank> ended_at = rank_of_ending(record->own, job.edit.name);
+    if (ended_at && job.edit.has_missed(*ended_at)) {
+      co_return not_seen(*ended_at, true);
+    }
+    if (job.edit.seen) {
+      // The first holder refuses to undo a later one.
+      job.edit.unless_removed = true;
+      job.edit.unless_removed_after = ended_at;
+    }
+    if (ended_at > job.edit.unless_removed_after) {
       co_return Failure{Failure::Kind::not_found,
                         "this listing was removed; leave out unless_removed to bring it back"};
     }

@@ -7,6 +7,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -31,6 +32,8 @@ inline constexpr size_t kMaxRightsBytes = 1024;
 inline constexpr size_t kMaxListingBytesPerPublisher = size_t{96} * 1024;
 // So that a record always fits one message. An image whose live listings pass it is crowded.
 inline constexpr size_t kMaxListingBytesPerAnswer = kMaxListingBytesPerPublisher;
+// A holder reads no more than this to count a crowded image's listings.
+inline constexpr size_t kMaxCountedListingBytes = size_t{4} << 20;
 inline constexpr size_t kMaxOwnEndings = 1024;
 
 // What a publisher says about an image. Any part may be empty.
@@ -83,7 +86,10 @@ struct ListingEdit {
   bool unless_removed = false;
   // With that: tombstones up to this rank do not count.
   std::optional<Rank> unless_removed_after = std::nullopt;
+  // Fail with `not_found` rather than change a listing's label, or undo an ending, whose rank is none of these.
+  std::optional<std::set<Rank>> seen = std::nullopt;
 
+  bool has_missed(Rank rank) const { return seen && !seen->contains(rank); }
   Label::Texts left_out() const { return Label::Texts().set(0, !title).set(1, !url).set(2, !rights); }
   Label applied_to(const Label& before) const {
     return {name, title.value_or(before.title), url.value_or(before.url), rights.value_or(before.rights),
@@ -205,6 +211,8 @@ struct Record {
   bool has_more_listings = false;
   // With that, if a page was asked for: pass it as `after` for the next.
   std::string next;
+  // Some publisher has none of its listings here.
+  bool has_more_publishers = false;
   uint32_t descriptor_count = 0;
   // In pixels. Zero if unknown.
   uint32_t width = 0;
@@ -218,8 +226,10 @@ struct Record {
   index::Filing filing;
   std::string thumbnail;
   OwnState own;
+  // With `own`: the live listings of all publishers, up to kMaxCountedListingBytes.
+  size_t counted_listings = 0;
+  bool has_uncounted_listings = false;
 
-  size_t fewest_listings() const { return listings.size() + (has_more_listings ? 1 : 0); }
   bool live() const { return !listings.empty(); }
 };
 

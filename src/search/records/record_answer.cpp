@@ -62,7 +62,8 @@ Shown choose_listings(const StoredRecord& record, const wire::RecordQuestion& qu
 
 StoredRecord read_record(storage::DiskStore& store, ImageId id, const wire::RecordQuestion& question) {
   if (question.has_after()) {
-    return StoredRecord::read_page(store, id, question.after());
+    return question.one_of_each() ? StoredRecord::read_page_of_publishers(store, id, question.after())
+                                  : StoredRecord::read_page(store, id, question.after());
   }
   std::set<layout::Tag> publishers;
   if (question.has_publisher()) {
@@ -125,6 +126,21 @@ std::string find_thumbnail(storage::DiskStore& store, const StoredRecord& record
   return {};
 }
 
+bool leaves_out_a_publisher(const StoredRecord& record, const Shown& shown) {
+  std::set<layout::Tag> publishers;
+  for (const StoredListing* listing : shown) {
+    publishers.insert(listing->slot.publisher);
+  }
+  return std::ranges::any_of(record.listings, [&](const StoredListing& listing) {
+    return listing.live && !publishers.contains(listing.slot.publisher);
+  });
+}
+
+void count_listings(const StoredRecord& record, wire::RecordAnswer& answer) {
+  answer.set_counted_listings(std::ranges::count_if(record.listings, &StoredListing::live));
+  answer.set_has_uncounted_listings(record.is_sample);
+}
+
 void describe_live(storage::DiskStore& store, const StoredRecord& record, const Shown& shown,
                    const wire::RecordQuestion& question, wire::RecordAnswer& answer) {
   answer.set_key(static_cast<uint64_t>(record.id.key));
@@ -139,6 +155,11 @@ void describe_live(storage::DiskStore& store, const StoredRecord& record, const 
                                std::ssize(shown) < std::ranges::count_if(record.listings, &StoredListing::live));
   if (answer.has_more_listings() && question.has_after()) {
     answer.set_next(std::string(bytes_of(shown.back()->slot)));
+  }
+  answer.set_has_more_publishers(answer.has_more_listings() && leaves_out_a_publisher(record, shown));
+  if (question.own_state()) {
+    count_listings(record.is_sample ? StoredRecord::read_page(store, record.id, {}, kMaxCountedListingBytes) : record,
+                   answer);
   }
   if (question.filing()) {
     answer.set_filing(read_filing(store, record.id).value_or(index::Filing()).bytes());

@@ -1,5 +1,7 @@
 #include "search/records/record_reader.h"
 
+#include <set>
+
 #include "search/records/layout.h"
 #include "search/records/own_listing.h"
 #include "search/records/record_answer.h"
@@ -30,6 +32,7 @@ std::string encode_question(const RecordQuery& query) {
   }
   if (query.after) {
     question.set_after(*query.after);
+    question.set_one_of_each(query.one_of_each);
   }
   return question.SerializeAsString();
 }
@@ -72,6 +75,27 @@ Task<std::optional<Record>> RecordReader::read(RecordQuery query, Time deadline)
   co_return parse(co_await reads_.read(kRecordService, query.key, encode_question(query), deadline));
 }
 
+Task<> RecordReader::add_missing_publishers(Record* record, size_t* pages_left, Time deadline) {
+  std::set<PublisherId> shown;
+  for (const Listing& listing : record->listings) {
+    shown.insert(listing.publisher);
+  }
+  RecordQuery query{.key = record->id.key, .tail = record->id.tail, .after = "", .one_of_each = true};
+  for (; record->has_more_publishers && *pages_left > 0; --*pages_left) {
+    std::optional<Record> page = co_await read(query, deadline);
+    if (!page) {
+      break;
+    }
+    for (Listing& listing : page->listings) {
+      if (shown.insert(listing.publisher).second) {
+        record->listings.push_back(std::move(listing));
+      }
+    }
+    record->has_more_publishers = page->has_more_listings;
+    query.after = page->next;
+  }
+}
+
 void RecordReader::add_to(dht::ReadSession& session, const RecordQuery& query, uint64_t tag) {
   session.add(kRecordService, query.key, encode_question(query), tag);
 }
@@ -93,11 +117,14 @@ std::optional<Record> RecordReader::parse(std::optional<std::string_view> bytes)
   Record record{.id = {dht::Key{answer.key()}, answer.tail()},
                 .has_more_listings = answer.has_more_listings(),
                 .next = answer.next(),
+                .has_more_publishers = answer.has_more_publishers(),
                 .descriptor_count = summary->descriptor_count,
                 .width = summary->width,
                 .height = summary->height,
                 .has_keypoints = summary->keypoint_count > 0,
-                .thumbnail = std::move(*answer.mutable_thumbnail())};
+                .thumbnail = std::move(*answer.mutable_thumbnail()),
+                .counted_listings = answer.counted_listings(),
+                .has_uncounted_listings = answer.has_uncounted_listings()};
   for (const wire::Statement& statement : answer.listings()) {
     std::optional<Label> label = layout::parse_label(statement.label());
     if (!label) {

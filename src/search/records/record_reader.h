@@ -27,6 +27,8 @@ struct RecordQuery {
   std::optional<std::string> name;
   // Asks for a page of all the listings: empty for the first, and then the `next` of the one before.
   std::optional<std::string> after;
+  // The pages have only one listing of each publisher.
+  bool one_of_each = false;
 
   static RecordQuery of(ImageId id, Extra extra = Extra::none) {
     return {.key = id.key, .tail = id.tail, .extra = extra};
@@ -46,7 +48,10 @@ class RecordReader {
   // Nothing means that no holder answered in time.
   Task<std::optional<Record>> read(RecordQuery query, Time deadline);
 
-  // The same in two steps, for reads that share datagrams with others. A read that failed parses to nothing.
+  // Adds a listing of each publisher that the record lacks, as far as the time and `pages_left` allow.
+  Task<> add_missing_publishers(Record* record, size_t* pages_left, Time deadline);
+
+  // A read in two steps, for reads that share datagrams with others. A read that failed parses to nothing.
   static void add_to(dht::ReadSession& session, const RecordQuery& query, uint64_t tag);
   static std::optional<Record> parse(std::optional<std::string_view> answer);
 

@@ -91,6 +91,7 @@ Task<Outcome<Removal>> Remover::remove_named(std::string name, WriteLimit limit)
   for (const Removal& removal : removals | std::views::values) {
     total.removed += removal.removed;
     total.other_listings += removal.other_listings;
+    total.has_uncounted_listings |= removal.has_uncounted_listings;
   }
   co_return total;
 }
@@ -133,7 +134,8 @@ Task<std::optional<Failure>> Remover::remove_from_all(Namesakes namesakes, std::
         co_return outcomes[i].failure();
       }
       Removal& removal = (*removals)[ids[i]];
-      removal = {std::max(removal.removed, outcomes[i]->removed), outcomes[i]->other_listings};
+      removal = {std::max(removal.removed, outcomes[i]->removed), outcomes[i]->other_listings,
+                 outcomes[i]->has_uncounted_listings};
     }
   }
   co_return std::nullopt;
@@ -152,7 +154,9 @@ Task<Outcome<Removal>> Remover::remove_from(Target target, WriteLimit limit) {
     co_return Failure{Failure::Kind::not_found, "this listing has been changed since that version; read it again"};
   }
   const size_t removed = target.name ? static_cast<size_t>(named != nullptr) : own.listings.size();
-  const Removal removal{.removed = removed, .other_listings = before->fewest_listings() - removed};
+  const Removal removal{.removed = removed,
+                        .other_listings = before->counted_listings - removed,
+                        .has_uncounted_listings = before->has_uncounted_listings};
 
   Reading reading = reading_of(own, target.name);
   const Outcome<dht::Batch> tombstone = co_await save_tombstone(target, own.latest_stamp(), &reading, limit);

@@ -17,8 +17,9 @@ namespace mosaic::search {
 struct Removal {
   // This publisher's listings that were live just before.
   size_t removed = 0;
-  // The image's listings that are left. A crowded image has more.
+  // The image's listings that are left.
   size_t other_listings = 0;
+  bool has_uncounted_listings = false;
   // False if a removal by name found no listing and no unfinished publish, and so wrote nothing.
   bool wrote = true;
 };

@@ -121,6 +121,15 @@ size_t add_listings(storage::DiskStore& store, StoredRecord& record, const std::
   return bytes;
 }
 
+// Returns whether it stopped after a listing that no longer fits an answer.
+bool add_one_of_each(storage::DiskStore& store, StoredRecord& record, std::span<const layout::Tag> publishers) {
+  size_t bytes = 0;
+  return std::ranges::any_of(publishers, [&](layout::Tag publisher) {
+    bytes += add_listings(store, record, layout::tombstone_name(record.id, publisher), {}, 0);
+    return bytes > kMaxListingBytesPerAnswer;
+  });
+}
+
 // It never touches the disk.
 void for_each_slot(storage::DiskStore& store, ImageId id,
                    const std::function<void(layout::Slot, dht::Version)>& visit) {
@@ -175,15 +184,9 @@ StoredRecord StoredRecord::read_for(storage::DiskStore& store, ImageId id, const
   for (const layout::Tag publisher : publishers) {
     add_listings(store, record, layout::tombstone_name(id, publisher), {}, kUnlimited);
   }
-  size_t bytes = 0;
-  for (const layout::Tag publisher : publishers_by_seniority(store, id)) {
-    if (bytes > kMaxListingBytesPerAnswer) {
-      break;
-    }
-    if (!publishers.contains(publisher)) {
-      bytes += add_listings(store, record, layout::tombstone_name(id, publisher), {}, 0);
-    }
-  }
+  std::vector<layout::Tag> others = publishers_by_seniority(store, id);
+  std::erase_if(others, [&](layout::Tag publisher) { return publishers.contains(publisher); });
+  add_one_of_each(store, record, others);
   return record;
 }
 
@@ -198,10 +201,22 @@ StoredRecord StoredRecord::read_unsettled(storage::DiskStore& store, ImageId id)
   return read_for(store, id, publishers);
 }
 
-StoredRecord StoredRecord::read_page(storage::DiskStore& store, ImageId id, std::string_view after) {
+StoredRecord StoredRecord::read_page(storage::DiskStore& store, ImageId id, std::string_view after, size_t most_bytes) {
   StoredRecord record = read_without_listings(store, id);
   const std::string all = layout::part_name(layout::kListingKind, id);
-  record.is_sample = add_listings(store, record, all, after, kMaxListingBytesPerAnswer) > kMaxListingBytesPerAnswer;
+  record.is_sample = add_listings(store, record, all, after, most_bytes) > most_bytes;
+  return record;
+}
+
+StoredRecord StoredRecord::read_page_of_publishers(storage::DiskStore& store, ImageId id, std::string_view after) {
+  StoredRecord record = read_without_listings(store, id);
+  std::vector<layout::Tag> later;
+  for_each_slot(store, id, [&](layout::Slot slot, dht::Version) {
+    if (bytes_of(slot.publisher) > after && (later.empty() || later.back() != slot.publisher)) {
+      later.push_back(slot.publisher);
+    }
+  });
+  record.is_sample = add_one_of_each(store, record, later);
   return record;
 }
 

@@ -85,8 +85,11 @@ struct StoredRecord {
   static StoredRecord read_for(storage::DiskStore& store, ImageId id, const std::set<layout::Tag>& publishers);
   // The same, for the publishers that may have unsettled listings.
   static StoredRecord read_unsettled(storage::DiskStore& store, ImageId id);
-  // Those after the slot with these bytes, up to the first live one that no longer fits an answer.
-  static StoredRecord read_page(storage::DiskStore& store, ImageId id, std::string_view after);
+  // Those after the slot with these bytes, up to the first live one that no longer fits.
+  static StoredRecord read_page(storage::DiskStore& store, ImageId id, std::string_view after,
+                                size_t most_bytes = kMaxListingBytesPerAnswer);
+  // The same, with only one live listing of each later publisher.
+  static StoredRecord read_page_of_publishers(storage::DiskStore& store, ImageId id, std::string_view after);
   bool has_live_listing() const;
   bool is_done(storage::DiskStore& store, const StoredListing& listing) const;
   // It is the live listing of a replacement whose tombstones may not have been sent.

@@ -7,6 +7,7 @@
 
 #include "dht/dht.h"
 #include "search/outcome.h"
+#include "search/records/rank.h"
 
 namespace mosaic::search {
 
@@ -24,6 +25,15 @@ inline Failure not_saved(std::string_view what) {
   return {Failure::Kind::busy, fmt::format("{} could not be saved at every holder in time. It is safe to repeat; if "
                                            "that keeps failing, see whether peers are down or their disks are full",
                                            what)};
+}
+
+inline Failure not_seen(Rank rank, bool is_ending) {
+  return {.kind = Failure::Kind::not_found,
+          .message =
+              fmt::format("this listing was {} at a version that you have not seen; add it to `seen` to override that",
+                          is_ending ? "removed or replaced" : "changed"),
+          .unseen_version = rank.text(),
+          .unseen_is_ending = is_ending};
 }
 
 inline Failure abandoned() {

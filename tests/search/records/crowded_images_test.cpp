@@ -12,15 +12,16 @@ constexpr size_t kNamesPerKey = 3;
 class CrowdedImages : public testing::Test {
  protected:
   // Together they take a dozen answers.
-  void crowd() {
+  void crowd(size_t keys = kKeys) {
     NewRecord record = NewRecord::of(image);
     dht::Dht& dht = network.node(0).dht();
-    for (size_t number = 0; number < kKeys * kNamesPerKey; ++number) {
+    for (size_t number = 0; number < keys * kNamesPerKey; ++number) {
       const dht::Version version = *world.run(dht.take_version(id.key, network.in(10s, 0)));
       dht::Batch batch;
       record.add_to(batch, version);
-      add_listing(batch, PublisherKey(PublisherSeed{9, static_cast<uint8_t>(number % kKeys)}), record, version,
-                  {.label = {.name = std::to_string(number), .title = advert}});
+      const size_t key = number % keys;
+      add_listing(batch, PublisherKey(PublisherSeed{9, static_cast<uint8_t>(key), static_cast<uint8_t>(key >> 8)}),
+                  record, version, {.label = {.name = std::to_string(number), .title = advert, .url = url}});
       ASSERT_TRUE(world.run(dht.write(batch, {.deadline = network.in(10s, 0)})).refusals.empty()) << number;
     }
   }
@@ -31,11 +32,16 @@ class CrowdedImages : public testing::Test {
     return std::ranges::count(record.listings, ours().id(), &Listing::publisher);
   }
 
+  SearchAnswer search(std::optional<PublisherId> excluded = std::nullopt) {
+    return *world.run(network.node(kOurs).searcher().search({image, {.exclude_publisher = excluded}}));
+  }
+
   RecordNetwork network;
   simulated::World& world = network.world;
   const vision::Features image = with_keypoints(made_up_image(1));
   const ImageId id = id_of(image);
   const std::string advert = std::string(kMaxTitleBytes, 'a');
+  std::string url;
 };
 
 TEST_F(CrowdedImages, APublisherThatHasFilledItsRoomTakesOneLineOfAnAnswer) {
@@ -104,13 +110,33 @@ TEST_F(CrowdedImages, ALaterOnePublishesEditsReplacesAndRemoves) {
   EXPECT_EQ(network.replace(kOurs, made_up_image(2), {.name = "a"})->label.title, "edited");
   const Outcome<Removal> removal = network.remove(kOurs, id);
   EXPECT_EQ(removal->removed, 2);
-  EXPECT_GT(removal->other_listings, 0);
+  EXPECT_EQ(removal->other_listings, kKeys * kNamesPerKey);
+  EXPECT_FALSE(removal->has_uncounted_listings);
   EXPECT_EQ(network.list(kOurs).size(), 1);
 
   world.run_for(2 * RecordNetwork::kTidyTime);
   const StoredRecord stored = network.stored_at(network.holders_of(id)[1], id);
   EXPECT_EQ(std::ranges::count_if(stored.listings, &StoredListing::has_text), kKeys * kNamesPerKey);
   EXPECT_EQ(network.search(image), std::vector{id});
+}
+
+TEST_F(CrowdedImages, ASearchShowsEveryPublisherOnce) {
+  ASSERT_NO_FATAL_FAILURE(crowd());
+  ASSERT_TRUE(network.publish(kOurs, image, {.name = "mine"}));
+  const SearchAnswer answer = search();
+  EXPECT_FALSE(answer.partial());
+  EXPECT_EQ(ours_among(answer.results.at(0).record), 1);
+  EXPECT_EQ(answer.results.at(0).record.listings.size(), kKeys + 1);
+  EXPECT_EQ(search(ours().id()).results.at(0).record.listings.size(), kKeys);
+}
+
+TEST_F(CrowdedImages, AnswersSayIfThereAreTooManyToShowOrToCount) {
+  url = advert;
+  ASSERT_NO_FATAL_FAILURE(crowd(2 * kKeys));
+  const SearchAnswer answer = search();
+  EXPECT_TRUE(answer.partial());
+  EXPECT_LT(answer.results.at(0).record.listings.size(), 2 * kKeys);
+  EXPECT_TRUE(network.remove(kOurs, id)->has_uncounted_listings);
 }
 
 TEST_F(CrowdedImages, PagesHaveEveryLiveListingOnce) {

@@ -26,12 +26,13 @@ class Preconditions : public testing::Test {
 
   // Runs `rival` after each step of a distant peer's write in turn. `verify` hears whether that was acknowledged.
   template <typename Begin>
-  void at_every_step(Begin begin, const std::function<void()>& rival, const std::function<void(bool)>& verify) {
+  void at_every_step(Begin begin, const std::function<void()>& rival, const std::function<void(bool)>& verify,
+                     Duration longest = 1200ms) {
     world.fabric().set_links([far = world.host(kOurs).address()](Address from, Address /*to*/) {
       return simulated::Link{.delay = from == far ? 200ms : 1ms};
     });
     std::set<bool> outcomes;
-    for (Duration wait{}; wait < 1200ms; wait += 50ms) {
+    for (Duration wait{}; wait < longest; wait += 50ms) {
       SCOPED_TRACE(wait / 1ms);
       list_new_image();
       std::optional<bool> acknowledged;
@@ -123,6 +124,33 @@ TEST_F(Preconditions, BothSurviveARestore) {
   EXPECT_EQ(world.run(bring_back(listed)).failure().kind, Failure::Kind::not_found);
   EXPECT_TRUE(world.run(bring_back(*Rank::parse(ended.text()))));
   EXPECT_TRUE(network.read(id).live());
+}
+
+TEST_F(Preconditions, APublishOverridesOnlyTheVersionsThatItHasSeen) {
+  const auto publish = [&](std::set<Rank> seen) {
+    return network.publish(kOurs, image, {.name = "a", .title = "late", .seen = std::move(seen)});
+  };
+  EXPECT_EQ(publish({}).failure().unseen_version, listed.text());
+  EXPECT_TRUE(publish({Rank(), listed}));
+  EXPECT_TRUE(publish({listed})) << "a repeat changes nothing";
+
+  ASSERT_TRUE(network.remove(kOurs, id));
+  const Failure refusal = publish({listed}).failure();
+  ASSERT_TRUE(refusal.unseen_is_ending);
+  EXPECT_TRUE(own().listings.empty());
+  EXPECT_TRUE(publish({*Rank::parse(refusal.unseen_version)}));
+}
+
+TEST_F(Preconditions, NoEditOrRemovalDuringSuchAPublishIsUndone) {
+  const auto begin = [&] {
+    return ours().publish(image, {.name = "a", .title = "late", .seen = std::set{listed}}, soon());
+  };
+  Publisher& other = network.node(0).publisher();
+  at_every_step(
+      begin, [&] { EXPECT_TRUE(world.run(other.amend(id, {.name = "a", .title = "edited"}, network.in(10s, 0)))); },
+      [&](bool) { EXPECT_EQ(own().listings.at(0).label.title, "edited"); }, 2s);
+  at_every_step(
+      begin, [&] { EXPECT_TRUE(network.remove(0, id, "a")); }, [&](bool) { EXPECT_TRUE(own().listings.empty()); }, 2s);
 }
 
 }  // namespace

@@ -134,6 +134,8 @@ export async function request(method, path, { query = {}, file, signal, secret =
   if (signal?.aborted) throw new ApiError("stopped");
   if (response.ok) return answer;
   if (response.status >= 500 && answer?.error !== "busy") throw unanswered("unreachable");
+  const unseen = answer.changed_at ?? answer.ended_at;
+  if (unseen) throw Object.assign(new ApiError(answer.ended_at ? "removed_since" : "changed_since"), { unseen });
   throw new ApiError(file ? await causeWithFile(answer) : answer.error);
 }
 

@@ -132,7 +132,7 @@ async function remove(own) {
     // Otherwise an earlier try, or somebody else, has done just what was asked.
     const mayBeReplaced = answer.removed === 0 && own.name && (await mayBeListed(own.name));
     forgetFailure(key);
-    const others = answer.other_listings > 0 && ` It can still be found by ${count(answer.other_listings, "other listing")}.`;
+    const others = answer.other_listings > 0 && ` It can still be found by ${answer.more_listings ? "at least " : ""}${count(answer.other_listings, "other listing")}.`;
     const neighbour = own.card.nextSibling ?? own.card.previousSibling;
     replace(own);
     (neighbour?.querySelector("button") ?? byId("filter")).focus({ preventScroll: true });

@@ -1,10 +1,10 @@
 // Publishes a batch of files. It goes on, and its report stays, while another view is shown.
 
 import { access, askAgainIfRefused } from "./access.js";
-import { ApiError, token, write } from "./api.js";
+import { token, write } from "./api.js";
 import { describeError, isPassing } from "./errors.js";
 import { checkTexts, fieldsToSend } from "./label.js";
-import { noteListings, stillWanted } from "./late.js";
+import { noteVersions } from "./late.js";
 import { loadCollection } from "./mine.js";
 import { button, byId, count, element, foreignText, notice, number } from "./parts.js";
 
@@ -15,6 +15,8 @@ const REPORT_KEY = "mosaic-report";
 
 // Null unless a batch is running.
 let running = null;
+// What has been read so far of the files in the form.
+let noting = { seen: new Map(), ending: new AbortController() };
 // The latest files, after the earlier ones that are still not published. A reload keeps only the report of them.
 let batch = JSON.parse(sessionStorage.getItem(REPORT_KEY) ?? "[]");
 
@@ -22,9 +24,9 @@ let batch = JSON.parse(sessionStorage.getItem(REPORT_KEY) ?? "[]");
 const isSameFile = (a, b) => a.name === b.name && a.size === b.size && a.lastModified === b.lastModified;
 
 function keepReport() {
-  const kept = batch.map(({ file: { name, size, lastModified }, done, error, page, pages, keepsTexts }) => ({
+  const kept = batch.map(({ file: { name, size, lastModified }, done, error, page, pages }) => ({
     file: { name, size, lastModified },
-    ...(done ? { done, page, pages, keepsTexts } : { error: { code: error && !isPassing(error) ? error.code : "reloaded" } }),
+    ...(done ? { done, page, pages } : { error: { code: error && !isPassing(error) ? error.code : "reloaded" } }),
   }));
   try {
     sessionStorage.setItem(REPORT_KEY, JSON.stringify(kept.every((job) => job.done) ? [] : kept));
@@ -46,34 +48,38 @@ const warnOfLeaving = (event) => {
 
 function showReport() {
   const failed = batch.filter((job) => job.error);
-  const retriable = failed.filter((job) => job.query);
+  const retriable = failed.filter((job) => job.query && !job.error.unseen);
+  const refused = failed.filter((job) => job.error.unseen);
   const waiting = batch.filter((job) => !job.error && !job.done);
   const published = batch.length - failed.length - waiting.length;
   const summary = notice(
     published === batch.length ? "" : "warning",
     `Published ${number(published)} of ${count(batch.length, "picture")}.`,
     waiting.length > 0 && ` Stopped with ${number(waiting.length)} to go.`,
-    waiting.length > 0 && button("Continue", () => run(waiting, { isResumed: true })),
-    retriable.length > 0 && button(`Retry the ${number(retriable.length)} that failed`, () => run(retriable, { isResumed: true })),
+    waiting.length > 0 && button("Continue", () => run(waiting)),
+    retriable.length > 0 && button(`Retry the ${number(retriable.length)} that failed`, () => run(retriable)),
+    refused.length > 0 && button(`Publish the ${number(refused.length)} changed or removed anyway`, () => override(refused)),
     published < batch.length && button("Dismiss", dismiss),
   );
   const remark = ({ file }, words) => element("li", {}, foreignText(file.name), ": ", words);
   const paged = (job) => `Only page or frame ${job.page} of ${job.pages} was published. The command “mosaic publish” takes every page of a document.`;
-  const kept = "Its listing has other texts, which may be newer and were kept. Choose “Edit” to change them.";
   const remarks = [
     ...failed.map((job) => remark(job, describeError(job.error))),
     ...batch.filter((job) => job.pages).map((job) => remark(job, paged(job))),
-    ...batch.filter((job) => job.keepsTexts).map((job) => remark(job, kept)),
   ];
   report.replaceChildren(summary, element("ul", { className: "remarks" }, remarks));
 }
 
+function override(jobs) {
+  for (const job of jobs) job.query.seen = [job.error.unseen];
+  run(jobs);
+}
+
 // Tries `jobs`, which are some of `batch`, and goes past those that fail.
-async function run(jobs, { isResumed }) {
+async function run(jobs) {
   keepReport();
   running = new AbortController();
   const { signal } = running;
-  if (!isResumed) noteListings(jobs, signal);
   const progress = element("span");
   report.replaceChildren(notice("", progress, button("Stop", () => running.abort())));
   report.focus();
@@ -82,9 +88,8 @@ async function run(jobs, { isResumed }) {
   for (const [done, job] of jobs.entries()) {
     progress.textContent = `Publishing ${number(done + 1)} of ${number(jobs.length)}…`;
     try {
-      const { query, keepsTexts } = await stillWanted(job, isResumed, signal);
-      const { page, pages } = await write("POST", "images", { query, file: job.file, signal });
-      Object.assign(job, { done: true, error: null, page, pages, keepsTexts });
+      const { page, pages } = await write("POST", "images", { query: job.query, file: job.file, signal });
+      Object.assign(job, { done: true, error: null, page, pages });
     } catch (error) {
       askAgainIfRefused(error);
       if (signal.aborted || error.code === "unauthorized") break;
@@ -101,18 +106,31 @@ async function run(jobs, { isResumed }) {
   loadCollection();
 }
 
+async function noteChosenFiles() {
+  const input = byId("publish-files");
+  noting.ending.abort();
+  const { seen, ending } = (noting = { seen: new Map(), ending: new AbortController() });
+  input.ariaBusy = "true";
+  await noteVersions([...input.files].map((file) => file.name), seen, ending.signal);
+  if (noting.seen === seen) input.ariaBusy = null;
+}
+
+byId("publish-files").addEventListener("change", noteChosenFiles);
+
 export function chooseToPublish(files) {
   byId("publish-files").files = files;
+  noteChosenFiles();
   byId(token.get() ? "publish-title" : "token").focus();
 }
 
 form.onsubmit = (event) => {
   event.preventDefault();
   const words = fieldsToSend(form, (text) => text || byId("publish-clear").checked);
-  const jobs = [...byId("publish-files").files].map((file) => ({ file, query: { name: file.name, ...words } }));
+  const jobs = [...byId("publish-files").files].map((file) => ({ file, query: { name: file.name, ...words, seen: noting.seen.get(file.name) ?? [] } }));
+  noting.ending.abort();
   batch = [...batch.filter((earlier) => !earlier.done && !jobs.some((job) => isSameFile(job.file, earlier.file))), ...jobs];
   form.reset();
-  run(jobs, { isResumed: false });
+  run(jobs);
 };
 
 if (batch.length > 0) showReport();
