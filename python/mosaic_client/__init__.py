@@ -147,7 +147,9 @@ def _listings_of(image: Mapping[str, Any]) -> list[Listing]:
 
 
 def _removal(answer: Mapping[str, Any]) -> Removal:
-    return Removal(answer["removed"], answer["other_listings"], answer.get("at_least", False), "more_listings" in answer)
+    return Removal(
+        answer["removed"], answer["other_listings"], answer.get("at_least", False), "more_listings" in answer
+    )
 
 
 def _response_of(response: http.client.HTTPResponse) -> _Response:

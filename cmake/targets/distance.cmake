@@ -1,0 +1,1 @@
+add_library(distance MODULE bench/distance.cpp)
