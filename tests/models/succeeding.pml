@@ -15,7 +15,8 @@ mtype = {NONE, MAJORITIES_MEET, LEARNED_STAND_NOT_BY};
 #ifndef VOTERS
 #define VOTERS 5
 #endif
-#define MOST_NEWCOMERS 3
+/* A move to another team may also replace witnesses, for their regions. */
+#define MOST_NEWCOMERS VOTERS
 #define MAJORITY_OF(count) ((count) / 2 + 1)
 
 /* Of the present voters, those below `leavers` have no vote in the successor. */

@@ -47,7 +47,9 @@ ConfigDraft::ConfigDraft(const Config& current, Spread network)
 }
 
 Config ConfigDraft::found(Range range, std::span<const Candidate> candidates) {
-  ConfigDraft draft(Config{.range = range});
+  std::vector<PeerInfo> peers;
+  std::ranges::transform(candidates, std::back_inserter(peers), &Candidate::peer);
+  ConfigDraft draft(Config{.range = range}, Spread(peers));
   draft.recruit(candidates);
   for (size_t member = 0; member < draft.slots_.size(); ++member) {
     draft.promote(member);
@@ -187,8 +189,12 @@ bool ConfigDraft::takes_over_address(const PeerInfo& peer) const {
 
 size_t ConfigDraft::present_on(uint32_t machine, PeerId besides) const {
   return std::ranges::count_if(slots_, [&](const Slot& slot) {
-    return !slot.absence && !slot.retiring && slot.peer.machine == machine && slot.peer.id != besides;
+    return slot.stays() && slot.peer.machine == machine && slot.peer.id != besides;
   });
+}
+
+size_t ConfigDraft::present_in(uint32_t region) const {
+  return std::ranges::count_if(slots_, [&](const Slot& slot) { return slot.stays() && slot.peer.region == region; });
 }
 
 size_t ConfigDraft::holders_on(uint32_t machine) const {
@@ -255,9 +261,13 @@ bool ConfigDraft::has_crowded_machine() const {
          });
 }
 
+bool ConfigDraft::leans_on_a_region() const {
+  return network_.regions >= kRegionsToSpareOne && !can_spare_any_region(peers_if(&Slot::stays));
+}
+
 bool ConfigDraft::lacks_members() const {
-  return lacks_holders() || present_count() < kVoters || has_crowded_machine() || is_confined() ||
-         (staying_holders() >= wanted_holders() && Spread(staying()).falls_short_of(network_));
+  return lacks_holders() || present_count() < kVoters || has_crowded_machine() || leans_on_a_region() ||
+         is_confined() || (staying_holders() >= wanted_holders() && Spread(staying()).falls_short_of(network_));
 }
 
 const Candidate* ConfigDraft::best_holder(std::span<const Candidate> candidates) const {
@@ -276,14 +286,14 @@ const Candidate* ConfigDraft::best_holder(std::span<const Candidate> candidates)
 }
 
 const Candidate* ConfigDraft::best_witness(std::span<const Candidate> candidates) const {
-  using Rank = std::tuple<size_t, size_t>;
-  return lowest(candidates, [this](const Candidate& candidate) -> std::optional<Rank> {
+  using Rank = std::tuple<bool, size_t, size_t>;
+  return lowest(candidates, [this, leans = leans_on_a_region()](const Candidate& candidate) -> std::optional<Rank> {
     const PeerInfo& peer = candidate.peer;
     if (slot_of(peer.id) != nullptr || takes_over_address(peer)) {
       return std::nullopt;
     }
     const size_t in_region = std::ranges::count(slots_, peer.region, [](const Slot& slot) { return slot.peer.region; });
-    return Rank(present_on(peer.machine, peer.id), in_region);
+    return Rank(leans && present_in(peer.region) >= kMostVotesInARegion, present_on(peer.machine, peer.id), in_region);
   });
 }
 
@@ -340,7 +350,8 @@ void ConfigDraft::recruit(std::span<const Candidate> candidates) {
     const bool spreads_votes = present_count() == kVoters && std::ranges::any_of(slots_, [&](const Slot& slot) {
                                  return !slot.holds() && present_on(slot.peer.machine, slot.peer.id) > crowding;
                                });
-    if (present_count() >= kVoters && !spreads_votes) {
+    const bool evens_regions = leans_on_a_region() && present_in(chosen->peer.region) < kMostVotesInARegion;
+    if (present_count() >= kVoters && !spreads_votes && !evens_regions) {
       break;
     }
     replica(chosen->peer);
@@ -376,12 +387,15 @@ std::vector<bool> ConfigDraft::choose_voters() const {
     const auto rank = [&](size_t member) {
       const Slot& slot = slots_[member];
       size_t crowding = 0;
+      size_t in_region = 0;
       for (size_t other = 0; other < slots_.size(); ++other) {
         crowding += votes[other] && slots_[other].peer.machine == slot.peer.machine ? 1 : 0;
+        in_region += votes[other] && slots_[other].peer.region == slot.peer.region ? 1 : 0;
       }
+      const bool makes_majority = network_.regions >= kRegionsToSpareOne && in_region >= kMostVotesInARegion;
       const bool core = slot.stays_as_holder() && voting_holders < kHolders;
-      return std::tuple(bool{votes[member]}, slot.absence, !core, slot.holds(), slot.suspended && !slot.votes,
-                        crowding);
+      return std::tuple(bool{votes[member]}, slot.absence, makes_majority, !core, slot.holds(),
+                        slot.suspended && !slot.votes, crowding);
     };
     size_t best = 0;
     for (size_t member = 1; member < slots_.size(); ++member) {

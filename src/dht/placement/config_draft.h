@@ -111,6 +111,7 @@ class ConfigDraft {
     bool awaited = suspended;
 
     bool stays_as_holder() const { return holds() && !retiring; }
+    bool stays() const { return !absence && !retiring; }
   };
 
   // The peers of the slots that pass the test.
@@ -123,10 +124,13 @@ class ConfigDraft {
   // Whether the peer is at another member's address. A seat of its own would leave nobody to answer for that one.
   bool takes_over_address(const PeerInfo& peer) const;
   size_t present_on(uint32_t machine, PeerId besides) const;
+  size_t present_in(uint32_t region) const;
   size_t holders_on(uint32_t machine) const;
   size_t holders_in(uint32_t region) const;
   size_t present_count() const;
   bool has_crowded_machine() const;
+  // Whether one region of three or more would have the majority, whichever of the members that stay were to vote.
+  bool leans_on_a_region() const;
   const Candidate* best_holder(std::span<const Candidate> candidates) const;
   const Candidate* best_witness(std::span<const Candidate> candidates) const;
   // The peer's slot, made as a witness's if it has none.
@@ -141,6 +145,7 @@ class ConfigDraft {
   size_t least_voters(Absence absence) const;
   // Whether the range is of a network of three, in which only one disk may be old.
   bool is_of_three() const { return current_.voter_count() == kMinCopies && !current_.unanimous; }
+  // No region gets the majority while a member outside it could vote instead.
   std::vector<bool> choose_voters() const;
   // Gives votes to members that answer, even to leaving ones, until those could decide the epoch after the next.
   void keep_quorum(std::vector<bool>& votes) const;
