@@ -5,6 +5,7 @@
 #include "dht/config.h"
 #include "dht/dht.h"
 #include "dht/directory/directory.h"
+#include "dht/liveness/verdict.h"
 #include "dht/network_clock.h"
 
 namespace mosaic::dht {
@@ -30,7 +31,16 @@ struct Context {
   // Until then, a sample has shown that most peers answer this one.
   Time reaches_most_until{};
   NetworkClock network_clock{runtime.clock, store};
+  Neighbours neighbours{now()};
 
+  wire::Strikes own_strikes() const {
+    // Its strikes, and those against it, are counted for a while after the wait.
+    const bool is_held_back = now() < rpc.last_held_back() + kStrikeLife + kOpinionLife;
+    return neighbours.own_strikes(now(), is_held_back ? rpc.upload_limit() : 0);
+  }
+  Evidence evidence() const {
+    return {neighbours, self, now(), own_strikes(), now() - started_at, rpc.congestion(), rpc.upload_limit()};
+  }
   // A store that has failed lately is given no ranges, and gives up those whose writes it refused.
   bool store_is_failing() const {
     const auto is_recent = [this](std::optional<Time> failure) { return failure && now() - *failure < 30s; };

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "dht/consensus/acceptor.h"
+#include "dht/consensus/leases.h"
 #include "dht/gossip/gossip.h"
 #include "dht/placement/balancer.h"
 #include "dht/placement/founding.h"
@@ -89,32 +90,32 @@ struct Dht::Parts {
         admission(runtime, rpc),
         reads(runtime, rpc, directory, replicas),
         loads(context, replicas),
-        lateness(context,
-                 [this] {
-                   leases.follow_up_soon();
-                   reconfigurer.review_soon(kHeartbeatInterval / 10);
-                 }),
-        leases(context, replicas, lateness,
+        probes(context),
+        leases(context, replicas, probes,
                {[this] { return loads.own(); },
                 [this](Address from, const wire::Load& load) { loads.heard(from, load); }}),
         acceptor(context, replicas),
-        surveyor(context, replicas, leases, lateness),
-        self_check(context, replicas, leases, lateness, surveyor),
+        surveyor(context, replicas),
+        self_check(context, replicas, surveyor),
         makeup_finder(context, replicas),
         roll_call(context, replicas),
         recovery(context, replicas, surveyor),
         leftovers(context, replicas),
-        reconfigurer(context, replicas, leases, lateness, loads, surveyor),
+        reconfigurer(context, replicas, probes, loads, surveyor),
         balancer(context, replicas, loads, reconfigurer),
         filler(context, replicas, [this] { reconfigurer.review_soon(); }),
         detours(context,
                 [this](Incarnation late) {
-                  lateness.note_demand();
+                  context.neighbours.note_demand(context.now());
                   leases.suspect(late);
                 }),
-        replicator(context, replicas, lateness, detours),
+        replicator(context, replicas, probes, detours),
         writer(context, detours),
         hubs(context, writer, admission) {
+    context.neighbours.on_news([this] {
+      leases.follow_up_soon();
+      reconfigurer.review_soon(kHeartbeatInterval / 10);
+    });
     tasks.spawn(tick_forever());
     tasks.spawn(found_network(context, replicas));
     tasks.spawn(become_established());
@@ -154,7 +155,7 @@ struct Dht::Parts {
       Identity{context.self.id, context.self.address.text()}.save(context.store);
     }
     loads.epoch_changed(replica, earlier);
-    lateness.epoch_changed(replica.me());
+    context.neighbours.epoch_changed(replica.me());
     replicator.epoch_changed(replica.config().range);
     detours.epoch_changed();
     filler.epoch_changed(replica, earlier);
@@ -172,13 +173,13 @@ struct Dht::Parts {
       context.self.is_part_time = options.is_part_time();
       replicas.tick();
       loads.tick();
-      lateness.tick();
+      context.neighbours.tick(context.now(), context.rpc.is_congested());
       self_check.tick();
       makeup_finder.tick();
       recovery.tick();
       leftovers.tick();
       leases.beat();
-      send_trials(replicas, lateness);
+      send_trials(context, replicas, probes);
       filler.tick();
       balancer.tick();
       reconfigurer.review_soon();
@@ -221,10 +222,10 @@ struct Dht::Parts {
       if (!replica.holds() || !(member.holds() || member.suspended)) {
         continue;
       }
-      if (const Duration silence = leases.unanswered_for(member);
+      if (const Duration silence = context.neighbours.unanswered_for(member.peer.incarnation, now);
           silence > kLease && (member.suspended ? replica.leads() : member.votes)) {
         add_trouble(troubles, {member.peer, Trouble::Kind::silent, silence});
-      } else if (const std::optional<Time> since = leases.full_since(member)) {
+      } else if (const std::optional<Time> since = context.neighbours[member].full_since) {
         add_trouble(troubles, {member.peer, Trouble::Kind::full, now - *since});
       }
     }
@@ -238,7 +239,7 @@ struct Dht::Parts {
   Admission admission;
   Reads reads;
   Loads loads;
-  Lateness lateness;
+  Probes probes;
   Leases leases;
   Acceptor acceptor;
   Surveyor surveyor;

@@ -8,28 +8,18 @@
 namespace mosaic::dht {
 namespace {
 
-// Co-holders normally make up the majority. Witnesses are asked when one of them is this late.
-constexpr Duration kLate = 300ms;
-// A listener's promises are a beat old when they come. This leaves it time to ask for itself if the next do not.
-constexpr Duration kListenFor = (2 * kHeartbeatInterval) + 200ms;
 constexpr Duration kFirstRetry = 20ms;
-// A member that nobody has contacted for this long may have missed its own dismissal.
-constexpr Duration kOrphanedAfter = 30s;
-// Once the first holder's check, which waits for a beat, is a beat overdue.
-constexpr Duration kHoldersMissedAfter = kWitnessCheckInterval + (2 * kHeartbeatInterval);
-constexpr Duration kForgetNeighbourAfter = 60s;
 // A claim takes up to 22 bytes.
 constexpr int kMaxClaimsInMessage = 4096;
 
 }  // namespace
 
-Leases::Leases(Context& context, Replicas& replicas, Lateness& lateness, LoadExchange loads)
+Leases::Leases(Context& context, Replicas& replicas, Probes& probes, LoadExchange loads)
     : context_(context),
       replicas_(replicas),
-      lateness_(lateness),
+      probes_(probes),
       loads_(std::move(loads)),
       last_beat_(context.now()),
-      awake_since_(context.now()),
       retry_after_(kFirstRetry),
       retry_(context.clock()),
       metronome_(context.clock()) {
@@ -40,47 +30,11 @@ Leases::Leases(Context& context, Replicas& replicas, Lateness& lateness, LoadExc
   });
 }
 
-const Leases::Neighbour& Leases::known(Incarnation run) const {
-  static constexpr Neighbour kStranger;
-  const auto found = neighbours_.find(run);
-  return found == neighbours_.end() ? kStranger : found->second;
-}
-
-Time Leases::last_heard(const Replica& replica, size_t member) const {
-  const Time now = context_.now();
-  if (member == replica.place() || now - last_beat_ > 2 * kHeartbeatInterval) {
-    return now;
-  }
-  return std::max(
-      {awake_since_, replica.known_since(member), known(replica.config().members[member].peer.incarnation).heard});
-}
-
-Time Leases::last_heard_a_holder(const Replica& replica) const {
-  Time heard = Time::min();
-  for (size_t holder = 0; holder < replica.config().holder_count(); ++holder) {
-    heard = std::max(heard, last_heard(replica, holder));
-  }
-  return heard;
-}
-
-bool Leases::misses_holders(const Replica& replica) const {
-  return replica.place() && !replica.holds() &&
-         context_.now() >= last_heard_a_holder(replica) + lateness_.stretch(kHoldersMissedAfter);
-}
-
-Duration Leases::unanswered_for(const Member& member) const {
-  const std::optional<Time> since = known(member.peer.incarnation).unanswered_since;
-  return since ? context_.now() - std::max(awake_since_, *since) : 0s;
-}
-
 void Leases::beat() {
   const Time now = context_.now();
-  if (now - last_beat_ > 2 * kHeartbeatInterval) {
-    awake_since_ = now;
-  }
+  neighbours_.beat(now);
   last_beat_ = now;
-  std::erase_if(neighbours_, [&](const auto& entry) { return now - entry.second.last_used > kForgetNeighbourAfter; });
-  hear(context_.self.contact(), lateness_.own_strikes(), loads_.own());
+  hear(context_.self.contact(), context_.own_strikes(), loads_.own());
 
   Round round;
   caller_.reset();
@@ -95,7 +49,7 @@ void Leases::beat() {
   std::ignore = take_new_suspects();
   send(std::move(round));
   if (!caller_ && next_retry_ < now) {
-    next_retry_ = now + lateness_.stretch(kLate);
+    next_retry_ = now + neighbours_.stretch(kAskWitnessesAfter);
   }
   watch_leases();
 }
@@ -108,22 +62,22 @@ void Leases::add_routine_claims(Round& round, Replica& replica) {
     for (size_t i = 0; i < config.members.size(); ++i) {
       const Member& member = config.members[i];
       const Duration unanswered = unanswered_for(member);
-      const bool makes_majority = member.votes && !member.suspended && unanswered < kHeartbeatInterval * 3 / 2 &&
-                                  ++promising <= config.majority();
+      const bool makes_majority =
+          member.votes && !member.suspended && unanswered < kMissedBeat && ++promising <= config.majority();
       const auto needs_check = [&] {
-        return member.suspended || unanswered > 0s || now - last_heard(replica, i) > kWitnessCheckInterval;
+        return member.suspended || unanswered > 0s ||
+               std::min(neighbours_.unheard_for(member, now), now - replica.known_since(i)) > kWitnessCheckInterval;
       };
       if (can_listen_to(replica, i)) {
         caller_ = std::min(caller_.value_or(member.peer.incarnation), member.peer.incarnation);
       } else if (makes_majority || (member.holds() ? member.votes : replica.leads() && needs_check())) {
         claim(round, replica, member.peer.contact());
       }
-      // Batches try the lines of all the other holders.
       if (!replica.leads() && &member == config.first_holder() && unanswered < kLease) {
-        lateness_.probe(member);
+        probe_first_holder(member.peer);
       }
     }
-    if (lateness_.is_in_dispute(config)) {
+    if (is_in_dispute(config, neighbours_, context_.self.incarnation, now)) {
       time_all_voters(round, replica);
     }
     if (now - replica.last_contact() < kOrphanedAfter) {
@@ -145,6 +99,17 @@ void Leases::add_routine_claims(Round& round, Replica& replica) {
   }
 }
 
+// Batches try the lines of all the other holders. A first holder that gets no large write looks idle to all but the one
+// that a writer has asked about it.
+void Leases::probe_first_holder(const PeerInfo& first) {
+  const auto accuses = [&](const auto& entry) {
+    return count_of(entry.second.said, first.incarnation).incarnation() != 0;
+  };
+  if (!neighbours_.is_idle(context_.now()) || std::ranges::any_of(neighbours_.all(), accuses)) {
+    probes_.probe_if_due(first);
+  }
+}
+
 // Only heartbeats show the transport that some paths have no queue.
 void Leases::time_all_voters(Round& round, Replica& replica) {
   for (const Member& member : replica.config().members) {
@@ -154,8 +119,8 @@ void Leases::time_all_voters(Round& round, Replica& replica) {
     if (!member.holds()) {
       claim(round, replica, member.peer.contact());
     }
-    if (unanswered_for(member) < kLease) {
-      lateness_.probe_for_dispute(member);
+    if (unanswered_for(member) < kLease && !neighbours_.is_busy(context_.now())) {
+      probes_.probe_if_due(member.peer);
     }
   }
 }
@@ -163,10 +128,10 @@ void Leases::time_all_voters(Round& round, Replica& replica) {
 // With a smaller majority the lease would not miss a silent holder, and so nothing else would.
 bool Leases::can_listen_to(const Replica& replica, size_t member) const {
   const Member& voter = replica.config().members[member];
-  const Neighbour& caller = known(voter.peer.incarnation);
+  const Neighbour& caller = neighbours_[voter];
   return caller.promised_from && voter.holds() && !caller.unanswered_since && last_beat_ >= caller.suspect_until &&
          last_beat_ < *caller.promised_from + kListenFor && replica.granted_at(member) >= caller.promised_from &&
-         replica.config().majority() >= kHolders && lateness_.stretch(kListenFor) < kTrustedLease;
+         replica.config().majority() >= kHolders && neighbours_.stretch(kListenFor) < kTrustedLease;
 }
 
 void Leases::claim(Round& round, Replica& replica, transport::Contact to) {
@@ -188,7 +153,7 @@ void Leases::claim(Round& round, Replica& replica, transport::Contact to) {
   }
   *heartbeat.add_claims() = range_epoch(config);
   // The promise runs from the reply that asked for it, so a holder that has died since is waited for no longer.
-  const Neighbour& asker = known(listener.incarnation);
+  const Neighbour& asker = neighbours_[listener.incarnation];
   heartbeat.set_listener(static_cast<uint64_t>(listener.incarnation));
   heartbeat.set_stamp(asker.stamp);
   heartbeat.add_promises(self < listener.incarnation && asker.replied_at && !replica.outdated() &&
@@ -196,7 +161,7 @@ void Leases::claim(Round& round, Replica& replica, transport::Contact to) {
 }
 
 Time Leases::short_from(const Replica& replica) const {
-  const Duration usual_age = caller_ ? kListenFor : lateness_.stretch(kHeartbeatInterval + kLate);
+  const Duration usual_age = caller_ ? kListenFor : neighbours_.stretch(kHeartbeatInterval + kAskWitnessesAfter);
   return replica.holds() && !replica.outdated() && !replica.resigned()
              ? replica.lease_until() - kTrustedLease + std::min(usual_age, kListenFor)
              : Time::max();
@@ -220,13 +185,13 @@ void Leases::hurry() {
 void Leases::renew_short_leases() {
   last_retry_ = context_.now();
   retry_after_ = std::min<Duration>(retry_after_ * 2, kHeartbeatInterval);
-  next_retry_ = last_retry_ + lateness_.stretch(retry_after_);
+  next_retry_ = last_retry_ + neighbours_.stretch(retry_after_);
   Round round;
   for (auto& [first, replica] : replicas_.all()) {
     const bool is_short = short_from(replica) <= last_retry_;
     for (const Member& member : replica.config().members) {
       // Asking a slow voter again would only make it slower.
-      if (is_short && member.votes && last_retry_ >= known(member.peer.incarnation).awaited_until) {
+      if (is_short && member.votes && last_retry_ >= neighbours_[member].awaited_until) {
         claim(round, replica, member.peer.contact());
       }
     }
@@ -236,8 +201,8 @@ void Leases::renew_short_leases() {
 }
 
 void Leases::suspect(Incarnation neighbour) {
-  if (const auto found = neighbours_.find(neighbour); found != neighbours_.end()) {
-    found->second.suspect_until = context_.now() + kListenFor;
+  if (neighbours_[neighbour].exchanged_at) {
+    neighbours_.all()[neighbour].suspect_until = context_.now() + kListenFor;
     follow_up_soon();
   }
 }
@@ -248,21 +213,22 @@ void Leases::follow_up_soon() {
 
 std::map<Incarnation, bool> Leases::take_new_suspects() {
   std::map<Incarnation, bool> suspects;
-  for (auto& [run, neighbour] : neighbours_) {
-    const size_t evidence = lateness_.evidence_against(run);
+  for (auto& [run, neighbour] : neighbours_.all()) {
+    const size_t evidence = neighbour.exchanged_at ? std::min(neighbour.line.size(), kStrikesOnLine) : 0;
     const bool is_suspect = context_.now() < neighbour.suspect_until;
-    if (evidence > neighbour.evidence || (is_suspect && !neighbour.was_suspect)) {
-      suspects[run] = evidence > neighbour.evidence;
+    if (evidence > neighbour.strikes_told || (is_suspect && !neighbour.told_as_suspect)) {
+      suspects[run] = evidence > neighbour.strikes_told;
     }
-    neighbour.evidence = evidence;
-    neighbour.was_suspect = is_suspect;
+    neighbour.strikes_told = evidence;
+    neighbour.told_as_suspect = is_suspect;
   }
   return suspects;
 }
 
 void Leases::follow_up() {
   const std::map<Incarnation, bool> suspects = take_new_suspects();
-  if (suspects.empty() || !lateness_.is_verdict_urgent()) {
+  // Unless writes may be waiting for a verdict, and this peer would be one of its judges, the next beat will do.
+  if (suspects.empty() || neighbours_.is_idle(context_.now()) || context_.rpc.is_congested()) {
     return;
   }
   Round round;
@@ -289,23 +255,23 @@ void Leases::send(Round round) {
 Task<> Leases::exchange(Message message) {
   auto& [to, heartbeat] = message;
   const Time asked_at = context_.now();
-  Neighbour& neighbour = neighbours_[to.incarnation];
-  neighbour.last_used = asked_at;
+  Neighbour& neighbour = neighbours_.all()[to.incarnation];
+  neighbour.exchanged_at = asked_at;
   neighbour.unanswered_since = neighbour.unanswered_since.value_or(asked_at);
-  heartbeat.set_deaf(asked_at - std::max(awake_since_, *neighbour.unanswered_since) > kLease);
-  neighbour.awaited_until = asked_at + lateness_.stretch(heartbeat.deaf() ? kHeartbeatInterval : kLate);
+  heartbeat.set_deaf(neighbours_.unanswered_for(to.incarnation, asked_at) > kLease);
+  neighbour.awaited_until = asked_at + neighbours_.stretch(heartbeat.deaf() ? kHeartbeatInterval : kAskWitnessesAfter);
   heartbeat.set_round_trip(std::max(neighbour.round_trip, 0us) / 1us);
-  *heartbeat.mutable_strikes() = lateness_.own_strikes();
+  *heartbeat.mutable_strikes() = context_.own_strikes();
   *heartbeat.mutable_load() = loads_.own();
   heartbeat.set_network_clock(context_.network_clock.seconds());
 
   const std::optional<transport::Reply> reply =
-      co_await lateness_.timed_call(to, method::kHeartbeat, heartbeat.SerializeAsString());
+      co_await probes_.timed_call(to, method::kHeartbeat, heartbeat.SerializeAsString());
   wire::HeartbeatReply answered;
   if (!reply || !answered.ParseFromString(reply->body) || answered.verdicts_size() != heartbeat.claims_size()) {
     co_return;
   }
-  Neighbour& replier = neighbours_[reply->from];
+  Neighbour& replier = neighbours_.all()[reply->from];
   replier.replied_at = replier.heard = context_.now();
   replier.stamp = answered.stamp();
   replier.round_trip = reply->round_trip;
@@ -327,8 +293,9 @@ Task<> Leases::exchange(Message message) {
 }
 
 void Leases::hear(transport::Contact from, const wire::Strikes& strikes, const wire::Load& load) {
-  Neighbour& neighbour = neighbours_[from.incarnation];
-  const Time now = neighbour.last_used = context_.now();
+  Neighbour& neighbour = neighbours_.all()[from.incarnation];
+  const Time now = context_.now();
+  neighbour.exchanged_at = now;
   neighbour.full_since = load.full() ? std::optional(neighbour.full_since.value_or(now)) : std::nullopt;
   // A holder is judged by all the others, so each times it for itself once it has been late for one.
   for (const wire::Strikes::Count& count : strikes.counts()) {
@@ -337,7 +304,7 @@ void Leases::hear(transport::Contact from, const wire::Strikes& strikes, const w
       suspect(late == context_.self.incarnation ? from.incarnation : late);
     }
   }
-  lateness_.hear(from.incarnation, strikes);
+  neighbours_.hear(from.incarnation, strikes, now);
   loads_.heard(from.address, load);
 }
 
@@ -345,7 +312,7 @@ wire::HeartbeatReply Leases::answer(transport::Contact from, const wire::Heartbe
   const Time now = context_.now();
   hear(from, heartbeat.strikes(), heartbeat.load());
   context_.network_clock.hear(heartbeat.network_clock());
-  Neighbour& caller = neighbours_[from.incarnation];
+  Neighbour& caller = neighbours_.all()[from.incarnation];
   // A holder that can send but not receive stalls writes like a dead one, so it must count as silent.
   caller.heard = heartbeat.deaf() ? caller.heard : now;
   // Another run's clock has nothing to do with this one's.
@@ -377,7 +344,7 @@ wire::HeartbeatReply Leases::answer(transport::Contact from, const wire::Heartbe
   }
   watch_leases();
   reply.set_stamp(now.time_since_epoch().count());
-  *reply.mutable_strikes() = lateness_.own_strikes();
+  *reply.mutable_strikes() = context_.own_strikes();
   *reply.mutable_load() = loads_.own();
   reply.set_network_clock(context_.network_clock.seconds());
   return reply;

@@ -2,11 +2,10 @@
 
 #include <optional>
 
+#include "dht/timing.h"
 #include "runtime/future.h"
 
 namespace mosaic::dht {
-
-inline constexpr Duration kHeartbeatInterval = 1s;
 
 // Times a peer's heartbeats. Those of a team fall together, since the first message after a sleep finds the processor's
 // caches cold and costs several times as much as the next.

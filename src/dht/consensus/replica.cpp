@@ -35,10 +35,11 @@ Replica::Replica(Config config, Incarnation self, Time now, std::optional<Replic
     : config_(std::move(config)), place_(config_.place_of(self)), learned_at_(now), last_contact_(now) {
   for (const Member& member : config_.members) {
     // Starting up, or learning of an epoch, counts as a fresh promise: a lease from before may still be running.
-    Tie tie{.known_since = now, .promised_until = now + kLease};
+    Tie tie{.tried_through = now, .promised_until = now + kLease};
+    known_since_.push_back(now);
     const std::optional<size_t> before = earlier ? earlier->config_.place_of(member.peer.incarnation) : std::nullopt;
     if (before && holds() == earlier->holds() && member.holds() == earlier->config_.members[*before].holds()) {
-      tie.known_since = earlier->ties_[*before].known_since;
+      known_since_.back() = earlier->known_since_[*before];
       tie.tried_through = earlier->ties_[*before].tried_through;
       tie.deletions_sent_to = earlier->ties_[*before].deletions_sent_to;
     }

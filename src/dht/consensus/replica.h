@@ -6,15 +6,9 @@
 
 #include "dht/config.h"
 #include "dht/consensus/recent_writes.h"
+#include "dht/liveness/verdict.h"
 
 namespace mosaic::dht {
-
-// How long a voter's promise binds it. A dead holder stalls its ranges' writes for about this long.
-inline constexpr Duration kLease = 3s;
-// A holder trusts a promise for less long than it binds the voter, which covers clocks that are each 2% off.
-inline constexpr Duration kTrustedLease = kLease * 95 / 100;
-// How long a proposer is left undisturbed after each of its steps.
-inline constexpr Duration kProposerGrace = 600ms;
 
 struct Ballot {
   uint64_t round = 0;
@@ -62,7 +56,8 @@ class Replica {
   // Whether the range may miss this peer, which is `self`, if it goes.
   bool binds(const PeerInfo& self) const { return consented() || config_.seat_of(self) || config_.lists(self); }
   // When this run first knew of the member as a holder, or as none. Silence counts from here at the earliest.
-  Time known_since(size_t member) const { return ties_[member].known_since; }
+  Time known_since(size_t member) const { return known_since_[member]; }
+  Verdict verdict(const Evidence& evidence) const { return judge(config_, known_since_, evidence); }
   Time last_contact() const { return last_contact_; }
   void note_contact(Time now) { last_contact_ = now; }
 
@@ -99,6 +94,9 @@ class Replica {
   // Gives up the lease for the rest of the epoch, so that this holder can be dropped at once.
   void resign();
   bool resigned() const { return resigned_; }
+  // Even if nothing changes. A holder that has resigned serves nothing until then. A consent binds until then too, even
+  // if its proposal was abandoned, because any voter that accepted that proposal may yet revive it.
+  bool must_end_epoch(bool is_leaving) const { return resigned_ || (consented() && is_leaving); }
 
   // The copy.
 
@@ -149,8 +147,7 @@ class Replica {
  private:
   // This peer's dealings with one member, in one epoch.
   struct Tie {
-    Time known_since{};
-    Time tried_through = known_since;
+    Time tried_through{};
     // How far a suspended member has been sent the deletions of later batches.
     RecentWrites::Place deletions_sent_to;
     // This peer accepts no proposal that drops the member before then.
@@ -182,6 +179,7 @@ class Replica {
   // For this epoch.
   std::optional<size_t> place_;
   std::vector<Tie> ties_;
+  std::vector<Time> known_since_;
   Time learned_at_{};
   Time last_contact_{};
   Time contested_until_{};

@@ -5,7 +5,6 @@
 #include <ranges>
 
 #include "dht/common_wire.h"
-#include "dht/consensus/leases.h"
 #include "dht/gather.h"
 #include "dht/placement/shape.h"
 

@@ -18,11 +18,8 @@ constexpr Duration kLongestRest = 5s;
 constexpr int kMostPatience = 4;
 constexpr Duration kSurveyGrace = 500ms;
 constexpr Duration kVoteTimeout = 3s;
-// Holders notice each other's deaths. A witness acts only when it has heard none of them for this long.
-constexpr Duration kHoldersLostAfter = 30s;
 constexpr Duration kReadmittedWithin = 2 * kLease;
 constexpr double kLoadOfUnreliable = 100;
-constexpr Duration kDeadVoterPause = 4s;
 // A small network survives only as many deaths as its ranges have voters to spare, so each known peer is asked again.
 constexpr Duration kMissingVoterPause = 4s;
 constexpr Duration kLongestRoutinePause = 60s;
@@ -35,25 +32,12 @@ wire::Successors halves_of(const Config& config, bool keep_first_holder) {
   return halves;
 }
 
-// Whether the range saves no write until its next epoch, for want of one of its holders.
-bool misses_a_holder(const Config& config, const Survey& survey) {
-  for (size_t holder = 0; holder < config.holder_count(); ++holder) {
-    if (!survey.replies[holder] || from_wire(survey.replies[holder]->peer()) != config.members[holder].peer) {
-      return true;
-    }
-  }
-  return config.holder_count() < kMinCopies || config.first_holder() == nullptr;
-}
-
 }  // namespace
 
-Reconfigurer::Reconfigurer(Context& context, Replicas& replicas, Leases& leases, Lateness& lateness, Loads& loads,
-                           Surveyor& surveyor)
+Reconfigurer::Reconfigurer(Context& context, Replicas& replicas, Probes& probes, Loads& loads, Surveyor& surveyor)
     : context_(context),
       replicas_(replicas),
-      leases_(leases),
-      lateness_(lateness),
-      attendance_(context, leases, lateness),
+      probes_(probes),
       loads_(loads),
       surveyor_(surveyor),
       proposer_(context, replicas),
@@ -66,7 +50,23 @@ void Reconfigurer::review_soon(Duration delay) {
   }
 }
 
+Situation Reconfigurer::situation(const Replica& replica, const Evidence& evidence) const {
+  const PeerTable& peers = context_.directory.peers();
+  Situation seen{.replica = replica,
+                 .verdict = replica.verdict(evidence),
+                 .now = evidence.now,
+                 .network = {peers.machine_count(), peers.region_count()},
+                 .has_mass_outage = peers.has_mass_outage(),
+                 .is_leaving = context_.leaving};
+  if (context_.syncs_fail_since) {
+    seen.unsynced = context_.unsynced_for();
+    seen.has_earlier_copy = replica.predates_run() && context_.store.bytes_in(replica.config().range) > 0;
+  }
+  return seen;
+}
+
 void Reconfigurer::review() {
+  const Evidence evidence = context_.evidence();
   const Time now = context_.now();
   std::erase_if(efforts_, [this](const auto& entry) {
     return !entry.second.under_way && replicas_.at(entry.first.first, entry.first.second) == nullptr;
@@ -78,27 +78,27 @@ void Reconfigurer::review() {
   std::vector<Config> to_attend;
   std::vector<Config> to_look_for;
   for (const auto& [first, replica] : replicas_.all()) {
-    if (replica.outdated() || !(replica.config().seat_of(context_.self) || must_end_epoch(replica))) {
+    if (replica.outdated() || !(replica.config().seat_of(context_.self) || replica.must_end_epoch(context_.leaving))) {
       continue;
     }
     Efforts& efforts = efforts_[{replica.config().range, replica.config().epoch}];
     if (peers_joined) {
       efforts.next_routine = now;
     }
-    if (replica.leads()) {
-      attendance_.check_on_witnesses(replica);
-    }
-    if (now >= efforts.next_look_for_holders && may_be_stranded(replica)) {
-      efforts.next_look_for_holders = now + kHoldersLostAfter;
+    const Situation seen = situation(replica, evidence);
+    seek_silent_witnesses(seen);
+    if (now >= efforts.next_look_for_holders && may_be_stranded(seen)) {
+      efforts.next_look_for_holders = now + kOrphanedAfter;
       to_look_for.push_back(replica.config());
     }
-    // On the small side of a partition nobody tries. Restarted members look silent too, but they act for themselves.
-    const bool is_in_vain = !reaches_quorum(replica, kHeartbeatInterval) && !has_own_business(replica);
-    const std::optional<Time> wanted = efforts.under_way || is_in_vain ? std::nullopt : due(replica, efforts);
-    if (!wanted) {
+    if (efforts.under_way) {
       continue;
     }
-    const Time when = std::max({*wanted, efforts.rest_until, replica.contested_until()});
+    if (seen.takes_turns()) {
+      efforts.slow_holder_since =
+          seen.finds_another_slow() ? std::optional(efforts.slow_holder_since.value_or(now)) : std::nullopt;
+    }
+    const Time when = std::max({seen.due(efforts), efforts.rest_until, replica.contested_until()});
     if (when <= now) {
       to_attend.push_back(replica.config());
     } else {
@@ -117,13 +117,23 @@ void Reconfigurer::review() {
   }
 }
 
-bool Reconfigurer::may_be_stranded(const Replica& replica) const {
+void Reconfigurer::seek_silent_witnesses(const Situation& seen) {
+  const Config& config = seen.config();
+  for (size_t place = config.holder_count(); place < config.members.size() && seen.replica.leads(); ++place) {
+    if (seen.verdict.members[place].unreached > kHeartbeatInterval + seen.verdict.slack) {
+      probes_.seek(config.members[place].peer, config);
+    }
+  }
+}
+
+bool Reconfigurer::may_be_stranded(const Situation& seen) const {
+  const Replica& replica = seen.replica;
   if (replica.place() && !replica.holds()) {
-    return leases_.misses_holders(replica);
+    return seen.verdict.misses_holders();
   }
   // In a smaller network gossip soon finds the dead.
-  return context_.has_teams() && (replica.place() ? !reaches_quorum(replica, kLease)
-                                                  : context_.now() > context_.started_at + kReadmittedWithin);
+  return context_.has_teams() &&
+         (replica.place() ? !seen.reaches_quorum(kLease) : context_.now() > context_.started_at + kReadmittedWithin);
 }
 
 Task<> Reconfigurer::look_for_holders(Config config) {
@@ -138,7 +148,7 @@ Task<> Reconfigurer::look_for_holders(Config config) {
   const bool is_stranded = !only_holders_lack && replicas_.at(config) != nullptr &&
                            !config.is_quorum(survey.answered()) && co_await loads_.reaches_most_peers();
   if (is_stranded) {
-    context_.reaches_most_until = context_.now() + (kHoldersLostAfter * 3 / 2);
+    context_.reaches_most_until = context_.now() + (kOrphanedAfter * 3 / 2);
   }
   for (size_t holder = 0; holder < config.holder_count() && (only_holders_lack || is_stranded); ++holder) {
     // A run that has just begun cannot tell the dead from those that are about to start.
@@ -148,67 +158,9 @@ Task<> Reconfigurer::look_for_holders(Config config) {
   }
 }
 
-bool Reconfigurer::reaches_quorum(const Replica& replica, Duration within) const {
-  const size_t answering = std::ranges::count_if(replica.config().members, [&](const Member& member) {
-    return member.votes && leases_.unanswered_for(member) <= lateness_.stretch(within);
-  });
-  return !replica.holds() || answering >= replica.config().majority();
-}
-
-std::optional<Time> Reconfigurer::due(const Replica& replica, Efforts& efforts) const {
-  if (replica.accepted() || replica.resigned() || has_own_business(replica)) {
-    return Time::min();
-  }
-  if (!replica.holds()) {
-    return leases_.last_heard_a_holder(replica) + kHoldersLostAfter;
-  }
-  const std::optional<Time> as_first = replica.leads() ? due_as_first_holder(replica, efforts) : std::nullopt;
-  return replica.me()->votes
-             ? std::min(as_first.value_or(Time::max()), attendance_.turn_to_suspend(replica, efforts.slow_holder_since))
-             : as_first;
-}
-
-std::optional<Time> Reconfigurer::due_as_first_holder(const Replica& replica, const Efforts& efforts) const {
-  const ConfigDraft draft = attendance_.draft_of(replica);
-  if (draft.is_confined() && context_.directory.peers().machine_count() > 1) {
-    return Time::min();
-  }
-  for (size_t member = 0; member < replica.config().members.size(); ++member) {
-    if (attendance_.may_return(replica, member) && draft.wants_back(member)) {
-      return Time::min();
-    }
-  }
-  if (attendance_.has_member_to_dismiss(replica)) {
-    return std::min(efforts.next_routine, efforts.rest_until + kDeadVoterPause);
-  }
-  // Half of the machines may be missing, and then no survey would find better places for the votes.
-  const bool can_wait = context_.directory.peers().has_mass_outage() && replica.config().voter_count() == kVoters &&
-                        draft.staying_holders() >= kMinCopies && replica.config().any_suspended();
-  return (draft.lacks_members() && !can_wait) || draft.has_surplus() ? std::optional(efforts.next_routine)
-                                                                     : std::nullopt;
-}
-
-bool Reconfigurer::has_own_business(const Replica& replica) const {
-  const Member* me = replica.me();
-  if (me == nullptr || context_.leaving || replica.damaged() || (replica.holds() && replica.unfit())) {
-    return true;
-  }
-  if (!me->holds() && Attendance::must_unseat(context_.unsynced_for())) {
-    return true;
-  }
-  const bool nobody_fills = replica.config().count(Role::filling) == 0;
-  return (me->role == Role::filling && replica.filled()) || (me->retiring && nobody_fills);
-}
-
-// A holder that has resigned serves nothing until the epoch ends. A consent binds until then too, even if its proposal
-// was abandoned, because any voter that accepted that proposal may yet revive it.
-bool Reconfigurer::must_end_epoch(const Replica& replica) const {
-  return replica.resigned() || (replica.consented() && context_.leaving);
-}
-
 bool Reconfigurer::wish(const Replica& replica, const Wish& wish) {
   const bool is_tried = !efforts_[{replica.config().range, replica.config().epoch}].under_way &&
-                        context_.now() >= replica.contested_until() && lateness_.is_calm();
+                        context_.now() >= replica.contested_until() && context_.neighbours.is_calm(context_.now());
   if (is_tried) {
     tasks_.spawn(attend(replica.config(), wish));
   }
@@ -227,7 +179,8 @@ Task<> Reconfigurer::attend(Config config, Wish wish) {
   const std::optional<wire::Successors> value = co_await plan(config, wish, patience * kSurveyGrace, dead);
   const Replica* replica = replicas_.at(config);
   if (replica != nullptr && context_.now() < surveyor_.joins_from(*replica)) {
-    efforts = {.rest_until = surveyor_.joins_from(*replica)};
+    efforts = {};
+    efforts.rest_until = surveyor_.joins_from(*replica);
     review_soon();
     co_return;
   }
@@ -241,8 +194,8 @@ Task<> Reconfigurer::attend(Config config, Wish wish) {
                                                  could_gain_voter ? kMissingVoterPause : kLongestRoutinePause);
     efforts.next_routine = context_.now() + efforts.routine_pause;
   }
-  const bool is_stuck = !value && !efforts.waiting_for_holder_since;
-  const Duration shortest_rest = is_stuck ? kRestWhenStuck : lateness_.stretch(kRest);
+  const bool is_stuck = !value && !efforts.premature_since;
+  const Duration shortest_rest = is_stuck ? kRestWhenStuck : context_.neighbours.stretch(kRest);
   const Duration rest = std::min(
       std::max((context_.now() - efforts.trying_since) / kFailingTimeForEachRest, shortest_rest), kLongestRest);
   efforts.rest_until = context_.now() + context_.runtime.random.jitter(rest);
@@ -259,67 +212,34 @@ Task<std::optional<wire::Successors>> Reconfigurer::plan(Config config, Wish wis
   if (replica == nullptr || !config.is_quorum(survey.answered())) {
     co_return std::nullopt;
   }
-  ConfigDraft draft = attendance_.draft_of(*replica);
-  const Attendance::Findings findings = attendance_.apply(survey, *replica, draft);
-  const std::vector<size_t>& slow = findings.slow;
-  dead = findings.dead;
-  // A new epoch is a fresh promise to all its holders. Deciding one while a holder's death is not yet certain would
-  // stall writes for a second lease.
-  // And a holder that has just restarted is worth a wait if the range would otherwise have to be copied.
-  if (!findings.certain || (heard.answered() != survey.answered() && draft.staying_holders() < kMinCopies)) {
-    std::optional<Time>& since = efforts_[{config.range, config.epoch}].waiting_for_holder_since;
+  Plan plan(situation(*replica, context_.evidence()), heard, wish);
+  dead = plan.dead();
+  if (plan.is_premature()) {
+    std::optional<Time>& since = efforts_[{config.range, config.epoch}].premature_since;
     since = since.value_or(context_.now());
     if (context_.now() - *since < kLease + kHeartbeatInterval) {
       co_return std::nullopt;
     }
   }
-
-  const bool healthy = !draft.finish() && slow.empty() && !config.any_suspended() &&
-                       config.count(Role::serving) == draft.staying_holders() && !draft.any_filling();
-  if (healthy && wish.split) {
+  if (plan.splits()) {
     co_return halves_of(config, context_.has_teams());
   }
-  if (healthy) {
-    // Also retires the surplus that is left when holders restart in the middle of a move, and so no longer retire.
-    draft.set_extra_holders(wish.extra_holders.value_or(config.extra_holders));
-  }
-  if (healthy && !wish.team.empty()) {
-    draft.hand_over(wish.team);
-  }
-  const bool must_go = replica->holds() && (context_.leaving || replica->unfit());
-  if (must_go) {
-    draft.retire(*replica->place(), true);
-  }
   std::vector<Candidate> candidates;
-  if (draft.lacks_members() || draft.staying_holders() < kMinCopies + slow.size()) {
-    // A repair that writes wait for takes the quickest peers, unless it needs another machine. The next epoch then
-    // looks for a better place.
-    ConfigDraft prompt = draft;
-    std::ranges::for_each(slow, [&](size_t member) { prompt.release(member); });
-    const bool is_urgent = (!slow.empty() || misses_a_holder(config, survey)) && !prompt.is_confined();
-    candidates = co_await find_candidates(config, survey, is_urgent ? std::nullopt : std::optional(grace));
+  if (plan.need() != Plan::Need::nothing) {
+    candidates = co_await find_candidates(
+        config, survey, plan.need() == Plan::Need::best_candidates ? std::optional(grace) : std::nullopt);
     replica = replicas_.at(config);
     if (replica == nullptr) {
       co_return std::nullopt;
     }
   }
-  attendance_.staff(draft, *replica, survey, slow, candidates);
+  const Situation seen = situation(*replica, context_.evidence());
   // The grace has grown if the search has been failing for longer than a restarted peer withholds its room.
-  if (grace > 2 * kSurveyGrace) {
-    draft.recruit_second_machine(candidates);
-  }
-
-  if (may_resign(draft, *replica)) {
+  const std::optional<Config> next = plan.finish(seen, candidates, grace > 2 * kSurveyGrace);
+  if (plan.resigns()) {
     replica->resign();
-    context_.leaving ? draft.dismiss(*replica->place(), ConfigDraft::Absence::leaving)
-                     : draft.release(*replica->place());
-  } else if (replica->holds() && !must_go &&
-             (draft.staying_holders() < draft.wanted_holders() ||
-              (draft.is_confined() && draft.is_last_elsewhere(*replica->place())))) {
-    draft.retire(*replica->place(), false);
   }
-  const std::optional<Config> next = draft.finish();
-  if (!next && !must_end_epoch(*replica)) {
+  if (!next && !replica->must_end_epoch(context_.leaving)) {
     co_return std::nullopt;
   }
   loads_.note_repair(*replica, next.value_or(config));
@@ -328,26 +248,6 @@ Task<std::optional<wire::Successors>> Reconfigurer::plan(Config config, Wish wis
   value.mutable_configs(0)->set_epoch(config.epoch + 1);
   value.mutable_configs(0)->set_planned_at(context_.network_clock.seconds());
   co_return value;
-}
-
-bool Reconfigurer::may_resign(const ConfigDraft& draft, const Replica& replica) const {
-  if (!replica.holds()) {
-    return false;
-  }
-  const size_t me = *replica.place();
-  // A newcomer that cannot even sync a removal makes way for another machine. A restarted holder may have a whole copy.
-  const bool is_of_use = replica.me()->role == Role::serving || !context_.syncs_fail_since ||
-                         (replica.predates_run() && context_.store.bytes_in(replica.config().range) > 0);
-  if (is_of_use && draft.is_last_elsewhere(me)) {
-    return false;
-  }
-  const bool copies_suffice = draft.serving_besides(me, true) >= kMinCopies;
-  // While an unfit holder stays, the range takes removals at best. With two holders it would take nothing.
-  if (replica.unfit()) {
-    return copies_suffice || (replica.me()->role == Role::filling && draft.holder_count() > kMinCopies);
-  }
-  const bool replaced = draft.serving_besides(me, false) >= draft.wanted_holders();
-  return replica.me()->retiring && (replaced || (context_.leaving && copies_suffice && !draft.awaits_fill()));
 }
 
 Task<std::vector<Candidate>> Reconfigurer::find_candidates(Config config, Survey survey,

@@ -72,7 +72,7 @@ std::vector<PeerInfo> SelfCheck::behind_broken_paths() const {
   std::vector<PeerInfo> peers;
   for (const Finding& finding : findings_) {
     for (const Member& member : finding.heard_by_others) {
-      if (leases_.unanswered_for(member) > kLease) {
+      if (context_.neighbours.unanswered_for(member.peer.incarnation, context_.now()) > kLease) {
         add_once(peers, member.peer);
       }
     }
@@ -88,9 +88,8 @@ bool SelfCheck::is_slow_in(const Replica& replica) const {
     return replica.me()->suspended;
   }
   // An idle machine of a large network often stalls, and its peers must not all make news of that.
-  const Config& config = replica.config();
-  return std::ranges::count(context_.has_teams() ? lateness_.slow_holders(config) : lateness_.late_holders(config),
-                            *replica.place()) > 0;
+  const Standing own = replica.verdict(context_.evidence()).members[*replica.place()];
+  return context_.has_teams() ? own.is_slow : own.is_late;
 }
 
 bool SelfCheck::lacks_holders(const Replica& replica) const {
@@ -107,10 +106,11 @@ bool SelfCheck::seems_held_up(const Replica& replica) const {
     return context_.now() > context_.started_at + kLease;
   }
   if (!replica.holds()) {
-    return leases_.misses_holders(replica);
+    return replica.verdict(context_.evidence()).misses_holders();
   }
   const auto is_silent = [this](const Member& member) {
-    return member.holds() && member.votes && leases_.unanswered_for(member) > kLease;
+    return member.holds() && member.votes &&
+           context_.neighbours.unanswered_for(member.peer.incarnation, context_.now()) > kLease;
   };
   return replica.lease_until() <= context_.now() || !context_.can_save_writes(config) ||
          std::ranges::any_of(config.members, is_silent);

@@ -2,7 +2,6 @@
 
 #include <vector>
 
-#include "dht/consensus/leases.h"
 #include "dht/placement/survey.h"
 
 namespace mosaic::dht {
@@ -13,8 +12,8 @@ namespace mosaic::dht {
 // What this peer alone misses may be the fault of one path, so a range is stalled only if its members agree.
 class SelfCheck {
  public:
-  SelfCheck(Context& context, Replicas& replicas, Leases& leases, Lateness& lateness, Surveyor& surveyor)
-      : context_(context), replicas_(replicas), leases_(leases), lateness_(lateness), surveyor_(surveyor) {}
+  SelfCheck(Context& context, Replicas& replicas, Surveyor& surveyor)
+      : context_(context), replicas_(replicas), surveyor_(surveyor) {}
 
   // Call it every kHeartbeatInterval.
   void tick();
@@ -47,8 +46,6 @@ class SelfCheck {
 
   Context& context_;
   Replicas& replicas_;
-  Leases& leases_;
-  Lateness& lateness_;
   Surveyor& surveyor_;
   Time slow_until_{};
   Time full_until_{};

@@ -44,8 +44,7 @@ bool Survey::finds_dead(const Config& config, size_t holder) const {
   return not_hearing >= config.majority();
 }
 
-Surveyor::Surveyor(Context& context, Replicas& replicas, Leases& leases, Lateness& lateness)
-    : context_(context), replicas_(replicas), leases_(leases), lateness_(lateness) {
+Surveyor::Surveyor(Context& context, Replicas& replicas) : context_(context), replicas_(replicas) {
   context_.rpc.serve(method::kSurvey, [this](const transport::Request& request) {
     if (wire::Config config; config.ParseFromString(request.body)) {
       request.reply(answer(from_wire(config)).SerializeAsString());
@@ -73,9 +72,9 @@ wire::SurveyReply Surveyor::answer(const Config& config) {
   }
   reply.set_hesitates(!replica->place() && (seeks_later_epoch(config) || context_.now() < joins_from(*replica)));
   reply.set_intact(replica->intact());
-  for (size_t member = 0; member < config.members.size(); ++member) {
-    if (config.members[member].holds() &&
-        context_.now() - leases_.last_heard(*replica, member) >= lateness_.stretch(kLease)) {
+  const Verdict verdict = replica->verdict(context_.evidence());
+  for (size_t member = 0; member < config.holder_count(); ++member) {
+    if (verdict.members[member].unheard >= kLease + verdict.slack) {
       reply.add_unheard(static_cast<uint64_t>(config.members[member].peer.incarnation));
     }
   }
@@ -116,7 +115,7 @@ Task<> Surveyor::ask_holders(Config config, std::vector<PeerInfo> holders) {
   };
   for (const wire::SurveyReply& reply : co_await gather<wire::SurveyReply>(
            context_, replicas_.contacts(holders), method::kSurvey, to_wire(config).SerializeAsString(),
-           lateness_.stretch(kSurveyTimeout), knows_more)) {
+           context_.neighbours.stretch(kSurveyTimeout), knows_more)) {
     replicas_.adopt(reply.newer());
   }
   sought_[{config.range, config.epoch}] = true;
@@ -124,24 +123,25 @@ Task<> Surveyor::ask_holders(Config config, std::vector<PeerInfo> holders) {
 
 Task<Survey> Surveyor::survey(Config config, std::optional<Duration> grace) {
   const Replica& replica = *replicas_.at(config);
-  const std::vector<size_t> slow = lateness_.slow_holders(config);
+  const Verdict verdict = replica.verdict(context_.evidence());
+  const bool has_slow_holder = std::ranges::any_of(verdict.members, &Standing::is_slow);
   std::set<uint32_t> prompt_machines;
   for (size_t holder = 0; holder < config.holder_count(); ++holder) {
-    if (std::ranges::count(slow, holder) == 0) {
+    if (!verdict.members[holder].is_slow) {
       prompt_machines.insert(config.members[holder].peer.machine);
     }
   }
   std::vector<bool> awaited;
   for (size_t place = 0; place < config.members.size(); ++place) {
     const Member& member = config.members[place];
+    const Standing& standing = verdict.members[place];
     const bool late = replica.holds() && (member.holds() || member.suspended) &&
-                      (context_.now() - leases_.last_heard(replica, place) > kHeartbeatInterval * 3 / 2 ||
-                       std::ranges::count(slow, place) > 0 ||
-                       (member.suspended && lateness_.on_time_for(member.peer.incarnation) < Lateness::kMemory));
+                      (standing.unheard > kMissedBeat || standing.is_slow ||
+                       (member.suspended && standing.on_time < kProbations.front()));
     // Writes are waiting for a slow holder, and any witness may be as slow without anyone knowing. But a distant one
     // may be all that can replace it.
     const bool may_be_needed = prompt_machines.size() == 1 && !prompt_machines.contains(member.peer.machine);
-    const bool is_spare = !slow.empty() && !member.holds() && !member.suspended && !may_be_needed;
+    const bool is_spare = has_slow_holder && !member.holds() && !member.suspended && !may_be_needed;
     // Only its former run is late, and the reply of the new one may spare the range a copy.
     const bool has_restarted =
         member.holds() && context_.directory.peer(member.peer.id).value_or(member.peer) != member.peer;
@@ -166,7 +166,7 @@ Task<Survey> Surveyor::survey(Config config, std::optional<Duration> grace) {
   };
   const std::vector<wire::SurveyReply> replies = co_await gather<wire::SurveyReply>(
       context_, replicas_.contacts(config), method::kSurvey, to_wire(config).SerializeAsString(),
-      lateness_.stretch(kSurveyTimeout), is_enough, grace);
+      context_.neighbours.stretch(kSurveyTimeout), is_enough, grace);
   for (const wire::SurveyReply& reply : replies) {
     context_.network_clock.hear(reply.network_clock());
     replicas_.adopt(reply.newer());

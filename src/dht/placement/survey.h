@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "dht/consensus/leases.h"
+#include "dht/consensus/replicas.h"
 
 namespace mosaic::dht {
 
@@ -23,7 +23,7 @@ struct Survey {
 // Asks the members before a proposal, and answers such questions. A survey binds nobody.
 class Surveyor {
  public:
-  Surveyor(Context& context, Replicas& replicas, Leases& leases, Lateness& lateness);
+  Surveyor(Context& context, Replicas& replicas);
 
   // Adopts any newer configuration that it hears of. Members get `grace` longer than the quickest, and those that seem
   // slow or dead are waited for only if a quorum needs them. Without `grace` it waits for all.
@@ -43,8 +43,6 @@ class Surveyor {
 
   Context& context_;
   Replicas& replicas_;
-  Leases& leases_;
-  Lateness& lateness_;
   // Whether the asking is over.
   std::map<std::pair<Range, Epoch>, bool> sought_;
   TaskScope tasks_;

@@ -38,10 +38,10 @@ void Replicator::Round::count_holder(bool synced) {
   }
 }
 
-Replicator::Replicator(Context& context, Replicas& replicas, Lateness& lateness, Detours& detours)
+Replicator::Replicator(Context& context, Replicas& replicas, Probes& probes, Detours& detours)
     : context_(context),
       replicas_(replicas),
-      lateness_(lateness),
+      probes_(probes),
       detours_(detours),
       pace_(context),
       flush_timer_(context.clock()) {
@@ -153,7 +153,7 @@ bool Replicator::apply(Replica& replica, const Batch& batch) {
   if (replicas_.lineage().is_invited() || !replicas_.store(replica, batch)) {
     return false;
   }
-  lateness_.note_demand();
+  context_.neighbours.note_demand(context_.now());
   bytes_since_flush_ += batch.bytes().size();
   return true;
 }
@@ -243,7 +243,7 @@ void Replicator::flush() {
   bytes_since_flush_ = 0;
 
   std::map<Incarnation, Message> messages;
-  const auto race = std::make_shared<Lateness::Race>(lateness_);
+  const auto race = std::make_shared<Race>(context_, probes_);
   Rounds rounds = std::exchange(gathering_, {});
   for (const std::shared_ptr<Round>& round : rounds) {
     replicas_.containing(round->config.range.first)->note_batch(round->config.epoch, round->entries, context_.now());
@@ -265,7 +265,7 @@ void Replicator::flush() {
   tasks_.spawn(sync(std::move(rounds), std::exchange(awaiting_sync_, {}), race));
 }
 
-Task<> Replicator::sync(Rounds rounds, std::vector<Promise<bool>> followers, std::shared_ptr<Lateness::Race> race) {
+Task<> Replicator::sync(Rounds rounds, std::vector<Promise<bool>> followers, std::shared_ptr<Race> race) {
   race->enter(context_.self, 0);
   const bool synced = co_await context_.store.sync();
   race->finish(context_.self, 0, synced);
@@ -283,7 +283,7 @@ Task<> Replicator::sync(Rounds rounds, std::vector<Promise<bool>> followers, std
   }
 }
 
-Task<> Replicator::pass_on(Message message, std::shared_ptr<Lateness::Race> race) {
+Task<> Replicator::pass_on(Message message, std::shared_ptr<Race> race) {
   const auto& [holder, rounds, bytes] = message;
   const bool patient = std::ranges::all_of(rounds, &Round::patient);
   wire::Forward forward;

@@ -5,8 +5,8 @@
 #include <memory>
 #include <vector>
 
-#include "dht/consensus/lateness.h"
 #include "dht/consensus/replicas.h"
+#include "dht/liveness/probes.h"
 #include "dht/replication/detours.h"
 #include "dht/replication/flush_pace.h"
 #include "dht/replication/holder_room.h"
@@ -18,7 +18,7 @@ namespace mosaic::dht {
 // flushes, which are spaced out under load because syncs and wake-ups are what disturb searches.
 class Replicator {
  public:
-  Replicator(Context& context, Replicas& replicas, Lateness& lateness, Detours& detours);
+  Replicator(Context& context, Replicas& replicas, Probes& probes, Detours& detours);
 
   // See the methods of Dht with these names.
   void add_write_guard(WriteGuard guard) { guards_.push_back(std::move(guard)); }
@@ -57,12 +57,12 @@ class Replicator {
 
   void schedule_flush(Haste haste);
   void flush();
-  Task<> sync(Rounds rounds, std::vector<Promise<bool>> followers, std::shared_ptr<Lateness::Race> race);
-  Task<> pass_on(Message message, std::shared_ptr<Lateness::Race> race);
+  Task<> sync(Rounds rounds, std::vector<Promise<bool>> followers, std::shared_ptr<Race> race);
+  Task<> pass_on(Message message, std::shared_ptr<Race> race);
 
   Context& context_;
   Replicas& replicas_;
-  Lateness& lateness_;
+  Probes& probes_;
   Detours& detours_;
   HolderRoom holder_room_{context_};
   std::vector<WriteGuard> guards_;

@@ -70,17 +70,17 @@ void add_deletions(Replica& replica, size_t member, size_t allowed, wire::Forwar
 
 }  // namespace
 
-void send_trials(Replicas& replicas, Lateness& lateness) {
+void send_trials(const Context& context, Replicas& replicas, Probes& probes) {
   std::map<std::pair<Address, Incarnation>, wire::Forward> trials;
   for (auto& [first, replica] : replicas.all()) {
     for (size_t place = 0; place < replica.config().members.size() && replica.leads(); ++place) {
       if (const Member& out = replica.config().members[place]; out.suspended) {
         wire::Forward& trial = trials[{out.peer.address, out.peer.incarnation}];
-        const size_t allowed = allowance(lateness.on_time_for(out.peer.incarnation).value_or(0s));
+        const size_t allowed = allowance(context.neighbours[out].on_time_for(context.now()).value_or(0s));
         if (allowed > 0) {
           add_missed(replica, place, allowed, trial);
         } else {
-          add_deletions(replica, place, allowance(lateness.line_clear_for(out.peer.incarnation)), trial);
+          add_deletions(replica, place, allowance(context.neighbours[out].line_clear_for(context.now())), trial);
         }
       }
     }
@@ -90,7 +90,7 @@ void send_trials(Replicas& replicas, Lateness& lateness) {
     trial.mutable_padding()->resize(transport::kFragmentBytes);
     const size_t excess = trial.ByteSizeLong() - transport::kFragmentBytes;
     trial.mutable_padding()->resize(transport::kFragmentBytes - std::min(excess, transport::kFragmentBytes));
-    lateness.try_out({to.first, to.second}, trial.SerializeAsString());
+    probes.try_out({to.first, to.second}, trial.SerializeAsString());
   }
 }
 

@@ -1,6 +1,6 @@
 // Which holders of one flush the first holder counts as late.
-#include "dht/consensus/lateness.h"
 #include "dht/gossip/gossip.h"
+#include "dht/liveness/probes.h"
 #include "tests/dht/replication/test_network.h"
 
 namespace mosaic::dht::testing {
@@ -28,9 +28,9 @@ wire::Strikes strikes_after(const std::vector<Entrant>& entrants) {
   Directory directory(host.runtime(), rpc, gossip, self, {}, false);
   const Options options;
   Context context{host.runtime(), rpc, store, directory, options, self};
-  Lateness lateness(context, [] {});
+  Probes probes(context);
 
-  Lateness::Race race(lateness);
+  Race race(context, probes);
   std::vector<PeerInfo> holders;
   for (const Entrant& entrant : entrants) {
     PeerInfo& holder = holders.emplace_back();
@@ -40,7 +40,7 @@ wire::Strikes strikes_after(const std::vector<Entrant>& entrants) {
   }
   race.finish(holders.front(), entrants.front().bytes, true);
   world.run_for(2s);
-  return lateness.own_strikes();
+  return context.own_strikes();
 }
 
 // How many are given strikes. Once another has been, the first entrant is probed, and its silence does not count.

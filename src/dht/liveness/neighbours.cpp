@@ -1,0 +1,138 @@
+#include "dht/liveness/neighbours.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace mosaic::dht {
+namespace {
+
+// They must fit a heartbeat. If more neighbours than this are late, the fault is with this peer.
+constexpr int kMaxCountsTold = 2048;
+// What a stall loses with each round of heartbeats.
+constexpr int kStallFadesBy = 32;
+
+}  // namespace
+
+const wire::Strikes::Count& count_of(const wire::Strikes& strikes, Incarnation run) {
+  const auto found =
+      std::ranges::find(strikes.counts(), static_cast<uint64_t>(run), &wire::Strikes::Count::incarnation);
+  return found == strikes.counts().end() ? wire::Strikes::Count::default_instance() : *found;
+}
+
+const Neighbour& Neighbours::operator[](Incarnation run) const {
+  static const Neighbour kStranger;
+  const auto found = all_.find(run);
+  return found == all_.end() ? kStranger : found->second;
+}
+
+Neighbour& Neighbours::edit(Incarnation run, Time now) {
+  Neighbour& found = all_[run];
+  found.last_used = now;
+  return found;
+}
+
+Spell Neighbours::spell_between(const Member& one, const Member& other) const {
+  const auto found = spells_.find(std::minmax(one.peer.incarnation, other.peer.incarnation));
+  return found == spells_.end() ? Spell{} : found->second;
+}
+
+void Neighbours::tick(Time now, bool is_congested) {
+  busy_until_ = is_congested ? now + kStrikeLife : busy_until_;
+  round_trip_ = std::exchange(quickest_, std::nullopt).value_or(round_trip_);
+  std::erase_if(all_, [&](const auto& entry) {
+    return now > entry.second.last_used + kForgetNeighbourAfter && !entry.second.exchanged_at;
+  });
+  std::erase_if(spells_, [&](const auto& entry) { return now > entry.second.until + kForgetNeighbourAfter; });
+  const auto is_forgiven = [&](Time struck) { return now - struck >= kStrikeLife; };
+  for (auto& [run, known] : all_) {
+    std::erase_if(known.line, is_forgiven);
+    std::erase_if(known.batches, is_forgiven);
+    known.stall = known.stall > kStrikeAfter ? known.stall - (known.stall / kStallFadesBy) : 0s;
+  }
+}
+
+void Neighbours::beat(Time now) {
+  awake_since_ = has_stalled(now) ? now : awake_since_;
+  last_beat_ = now;
+  for (auto& [run, known] : all_) {
+    if (known.exchanged_at && now - *known.exchanged_at > 60s) {
+      static_cast<Pulse&>(known) = {};
+    }
+  }
+}
+
+void Neighbours::strike(Incarnation run, std::vector<Time> Neighbour::* kind, Time now) {
+  Neighbour& late = edit(run, now);
+  late.on_time_since = now;
+  (late.*kind).push_back(now);
+  on_news_();
+}
+
+void Neighbours::hear(Incarnation speaker, const wire::Strikes& strikes, Time now) {
+  Neighbour& known = edit(speaker, now);
+  const wire::Strikes before = std::exchange(known.said, strikes);
+  known.said_at = now;
+  for (const wire::Strikes::Count& count : strikes.counts()) {
+    if (const Incarnation late{count.incarnation()}; count.line() > 0 || count.batches() > 0) {
+      Spell& spell = spells_[std::minmax(speaker, late)];
+      const wire::Strikes::Count& earlier = count_of(before, late);
+      const bool has_grown = count.line() > earlier.line() || count.batches() > earlier.batches();
+      spell = {.from = now > spell.until + stretch(kOpinionLife) ? now : spell.from,
+               .until = now,
+               .struck_at = std::max(spell.struck_at, has_grown ? now : now - kStrikeLife)};
+    }
+  }
+  if (!strikes.counts().empty()) {
+    on_news_();
+  }
+}
+
+void Neighbours::note_demand(Time now) {
+  if (now >= std::exchange(idle_from_, now + kDemandLasts)) {
+    on_news_();
+  }
+}
+
+void Neighbours::epoch_changed(const Member* me) {
+  if (me != nullptr && me->role == Role::filling && me->suspensions > 0) {
+    for (auto& [run, known] : all_) {
+      known.batches.clear();
+    }
+  }
+}
+
+wire::Strikes Neighbours::own_strikes(Time now, uint64_t held_to) const {
+  wire::Strikes strikes;
+  strikes.set_busy(is_busy(now));
+  strikes.set_held_to(held_to);
+  for (const auto& [run, known] : all_) {
+    if ((!known.line.empty() || !known.batches.empty() || known.stall > 0s) && strikes.counts_size() < kMaxCountsTold) {
+      wire::Strikes::Count& count = *strikes.add_counts();
+      count.set_incarnation(static_cast<uint64_t>(run));
+      count.set_line(known.line.size());
+      count.set_batches(known.batches.size());
+      count.set_stall_ms(known.stall / 1ms);
+    }
+  }
+  return strikes;
+}
+
+Duration Neighbours::unheard_for(const Member& member, Time now) const {
+  return has_stalled(now) ? 0s : now - std::max(awake_since_, (*this)[member].heard);
+}
+
+Duration Neighbours::unanswered_for(Incarnation run, Time now) const {
+  return now - std::max(awake_since_, (*this)[run].unanswered_since.value_or(now));
+}
+
+bool Neighbours::is_calm(Time now) const {
+  int balance = 0;
+  for (const auto& [run, known] : all_) {
+    if (now < known.last_used + kOpinionLife) {
+      balance += known.line.size() < kStrikesOnLine ? 1 : -1;
+    }
+  }
+  return balance >= 0;
+}
+
+}  // namespace mosaic::dht

@@ -1,0 +1,139 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "dht/config.h"
+#include "dht/timing.h"
+
+namespace mosaic::dht {
+
+struct Pulse {
+  std::optional<Time> exchanged_at;
+  // Silence.
+  Time heard{};
+  std::optional<Time> unanswered_since;
+  Time awaited_until{};
+  std::optional<Time> full_since;
+
+  // Its last reply to a heartbeat: when it was sent by its own clock, when it came, and its time on the way.
+  uint64_t stamp = 0;
+  std::optional<Time> replied_at;
+  Duration round_trip{};
+  // When this peer sent the reply that the neighbour's last promises were for.
+  std::optional<Time> promised_from;
+
+  // Another peer has found it late, so this one times it for itself.
+  Time suspect_until{};
+  // What the other holders were last told of it.
+  bool told_as_suspect = false;
+  size_t strikes_told = 0;
+};
+
+// All that this peer has seen and heard of one run of another.
+struct Neighbour : Pulse {
+  Time last_used = Time::min();
+  // When other holders were last asked to try it, and when it last answered one.
+  Time sought_at = Time::min();
+  Time reached_by_others_at = Time::min();
+
+  // This peer's strikes against it, oldest first, and the longest that a late reply has taken, which fades.
+  std::vector<Time> line;
+  std::vector<Time> batches;
+  Duration stall{};
+  // Its own strikes against others.
+  wire::Strikes said;
+  Time said_at = Time::min();
+
+  // Probes and trials.
+  Time next_probe{};
+  Time probe_passed_at = Time::min();
+  Duration least_round_trip = kStrikeLife;
+  Time trial_answered_at = Time::min();
+  Time on_time_since{};
+  Time line_clear_since{};
+  // When it had last been on time for kStrikeLife.
+  Time kept_up_at{};
+
+  // For how long it has answered trials with no strike or queue. Nothing if it has lately answered none.
+  std::optional<Duration> on_time_for(Time now) const {
+    return now < trial_answered_at + kStrikeLife ? std::optional(now - on_time_since) : std::nullopt;
+  }
+  // The same, however late the trials' answers were. Only heartbeats count, which wait for no disk.
+  Duration line_clear_for(Time now) const { return on_time_for(now) ? now - line_clear_since : 0s; }
+};
+
+// A time without a break in which one of two peers had strikes against the other.
+struct Spell {
+  Time from = Time::max();
+  Time until = Time::min();
+  // The last strike was counted then, or later.
+  Time struck_at = Time::min();
+};
+
+// One lost heartbeat is no sign of anything.
+inline constexpr size_t kStrikesOnLine = 2;
+
+const wire::Strikes::Count& count_of(const wire::Strikes& strikes, Incarnation run);
+
+// The record of who is slow or silent. It sends nothing and decides nothing. A peer counts a strike against a neighbour
+// for each late heartbeat, probe, trial or batch, and heartbeats carry the counts to the other holders.
+class Neighbours {
+ public:
+  explicit Neighbours(Time now) : last_beat_(now), awake_since_(now) {}
+
+  // Runs when a verdict may have changed.
+  void on_news(std::function<void()> handler) { on_news_ = std::move(handler); }
+
+  const std::map<Incarnation, Neighbour>& all() const { return all_; }
+  std::map<Incarnation, Neighbour>& all() { return all_; }
+  // An empty record for a stranger.
+  const Neighbour& operator[](Incarnation run) const;
+  const Neighbour& operator[](const Member& member) const { return (*this)[member.peer.incarnation]; }
+  Neighbour& edit(Incarnation run, Time now);
+  // The latest, or an empty one.
+  Spell spell_between(const Member& one, const Member& other) const;
+
+  // Call it before each round of heartbeats.
+  void tick(Time now, bool is_congested);
+  void beat(Time now);
+  void strike(Incarnation run, std::vector<Time> Neighbour::* kind, Time now);
+  void hear(Incarnation speaker, const wire::Strikes& strikes, Time now);
+  void note_round_trip(Duration took) { quickest_ = std::min(quickest_.value_or(took), took); }
+  // Writes are coming in, or are waiting for a neighbour.
+  void note_demand(Time now);
+  // A peer that returns from a suspension takes back its strikes for batches, which were probably its own fault.
+  void epoch_changed(const Member* me);
+
+  // `held_to` is this peer's upload limit, if that has lately held it back.
+  wire::Strikes own_strikes(Time now, uint64_t held_to) const;
+  // Time that this peer spent stalled counts in neither of these two.
+  Duration unheard_for(const Member& member, Time now) const;
+  Duration unanswered_for(Incarnation run, Time now) const;
+  bool is_idle(Time now) const { return now >= idle_from_; }
+  // Whether this peer has lately been congested.
+  bool is_busy(Time now) const { return now < busy_until_; }
+  // Whether it finds most of its neighbours on time.
+  bool is_calm(Time now) const;
+  // A wait that suits a quick network, with room for what even the quickest neighbour now takes.
+  Duration stretch(Duration usual) const { return usual + (2 * round_trip_); }
+
+ private:
+  bool has_stalled(Time now) const { return now - last_beat_ > 2 * kHeartbeatInterval; }
+
+  std::function<void()> on_news_ = [] {};
+  std::map<Incarnation, Neighbour> all_;
+  // By the lower incarnation and the higher.
+  std::map<std::pair<Incarnation, Incarnation>, Spell> spells_;
+  // The quickest of the last round of heartbeats, and of this one so far.
+  Duration round_trip_{};
+  std::optional<Duration> quickest_;
+  Time last_beat_;
+  Time awake_since_;
+  Time busy_until_{};
+  Time idle_from_{};
+};
+
+}  // namespace mosaic::dht

@@ -1,0 +1,63 @@
+// What one peer makes of a range's members, as a pure function of what it has seen and been told. Nothing that is
+// promised rests on it. See docs/suspension.md.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "dht/liveness/neighbours.h"
+
+namespace mosaic::dht {
+
+struct Evidence {
+  const Neighbours& neighbours;
+  const PeerInfo& self;
+  Time now;
+  wire::Strikes own_strikes;
+  Duration running_for = Duration::max();
+  Duration congestion{};
+  uint64_t upload_limit = 0;
+};
+
+struct Standing {
+  // A holder that answers, but much later than the others do.
+  bool is_late = false;
+  // And there are writes for it to hold up.
+  bool is_slow = false;
+  // Since it was last known to be there.
+  Duration unheard{};
+  // How long heartbeats to it have gone unanswered. Only the first holder sends them to every witness.
+  Duration unanswered{};
+  // The part of that in which it has answered no trial and no other holder either.
+  Duration unreached{};
+  // See Neighbour.
+  std::optional<Duration> on_time = std::nullopt;
+  Time kept_up_at{};
+};
+
+struct Verdict {
+  // By place.
+  std::vector<Standing> members;
+  // How much longer than usual a member must be silent to count as dead. Zero unless the network is congested, all the
+  // holders keep stalling, or no write is waiting and a stall is likely.
+  Duration doubt{};
+  // Every pair of serving holders has lately seen a stall, and some pair still has strikes.
+  bool all_stall = false;
+  // Since any holder was heard.
+  Duration holders_unheard = Duration::max();
+  // What to add to a wait that suits a quick network.
+  Duration slack{};
+
+  std::vector<size_t> slow_holders() const;
+  // For a witness: whether the first holder's check on it is overdue.
+  bool misses_holders() const { return holders_unheard >= kHoldersMissedAfter + slack; }
+};
+
+// A member's silence counts from its `known_since` at the earliest.
+Verdict judge(const Config& config, std::span<const Time> known_since, const Evidence& evidence);
+
+// Whether there are strikes between this holder and another that answers. Then it times all the voters, since only the
+// others can show whose line is at fault.
+bool is_in_dispute(const Config& config, const Neighbours& neighbours, Incarnation self, Time now);
+
+}  // namespace mosaic::dht

@@ -1,0 +1,209 @@
+#include "dht/placement/plan.h"
+
+#include <algorithm>
+
+#include "dht/common_wire.h"
+
+namespace mosaic::dht {
+namespace {
+
+using Absence = ConfigDraft::Absence;
+
+Absence absence_after(Duration silence, const Situation& situation) {
+  if (silence <= situation.silence_to_replace()) {
+    return Absence::brief;
+  }
+  return silence > kGoneForGoodAfter + situation.verdict.slack ? Absence::for_good : Absence::lasting;
+}
+
+void suspend(ConfigDraft& draft, size_t member, const Situation& situation) {
+  draft.suspend(member, situation.now - situation.replica.known_since(member) < kRelapseWithin);
+}
+
+// Slow machines would otherwise take turns at being a range's second one, and copy it back and forth for ever.
+std::vector<Candidate> no_worse_than(size_t holder, const Config& config, std::vector<Candidate> candidates) {
+  std::erase_if(candidates, [&](const Candidate& candidate) {
+    const std::optional<size_t> place = config.place_of(candidate.peer.incarnation);
+    return candidate.slow && (!place || config.members[*place].suspensions > config.members[holder].suspensions);
+  });
+  return candidates;
+}
+
+}  // namespace
+
+Plan::Plan(const Situation& situation, const Survey& heard, const Wish& wish)
+    : survey_(heard.without_hesitant()),
+      draft_(situation.draft()),
+      slow_(situation.verdict.slow_holders()),
+      must_go_(situation.replica.holds() && (situation.is_leaving || situation.replica.unfit())) {
+  const Config& config = situation.config();
+  std::erase(slow_, situation.replica.place());
+  for (size_t place = 0; place < config.members.size(); ++place) {
+    const std::optional<wire::SurveyReply>& reply = survey_.replies[place];
+    reply ? note_reply(situation, place, *reply) : note_absence(situation, place);
+  }
+  if (one_returns_) {
+    return_together(situation);
+  }
+  // A holder that has just restarted is worth a wait if the range would otherwise have to be copied.
+  is_premature_ |= heard.answered() != survey_.answered() && draft_.staying_holders() < kMinCopies;
+
+  const bool is_healthy = !draft_.finish() && slow_.empty() && !config.any_suspended() &&
+                          config.count(Role::serving) == draft_.staying_holders() && !draft_.any_filling();
+  if (is_healthy) {
+    splits_ = wish.split;
+    // Also retires the surplus that is left when holders restart in the middle of a move, and so no longer retire.
+    draft_.set_extra_holders(wish.extra_holders.value_or(config.extra_holders));
+    if (!wish.team.empty()) {
+      draft_.hand_over(wish.team);
+    }
+  }
+  if (must_go_) {
+    draft_.retire(*situation.replica.place(), true);
+  }
+  need_ = find_need(config);
+}
+
+void Plan::note_reply(const Situation& situation, size_t place, const wire::SurveyReply& reply) {
+  const Member& member = situation.config().members[place];
+  const PeerInfo run = from_wire(reply.peer());
+  draft_.note_present(place);
+  draft_.hear_of_floor(place, reply);
+  if (run != member.peer) {
+    draft_.readmit(place, run);
+    std::erase(slow_, place);
+  } else if (reply.damaged()) {
+    draft_.refill(place);
+  } else if (reply.filled()) {
+    draft_.promote(place);
+  } else if (situation.replica.leads() && situation.may_return(place)) {
+    draft_.take_back(place);
+    one_returns_ = true;
+  }
+  if (const Duration unsynced = reply.unsynced_seconds() * 1s; unsynced > 0s && !member.holds()) {
+    draft_.note_silent(place);
+    if (unsynced >= kUnseatAfter) {
+      // It still counts in a restart of all, so a small network gains nothing by doing without it.
+      draft_.dismiss(place, Absence::brief);
+      draft_.give_up_on(place);
+    }
+  }
+  if (reply.leaving() && (member.role != Role::serving || run != member.peer)) {
+    draft_.dismiss(place, Absence::leaving);
+    std::erase(slow_, place);
+  }
+}
+
+void Plan::note_absence(const Situation& situation, size_t place) {
+  const Member& member = situation.config().members[place];
+  const Standing& standing = situation.verdict.members[place];
+  const Duration silence = member.holds() ? standing.unheard : standing.unreached;
+  draft_.note_silent(place);
+  const bool has_stopped = member.holds() && survey_.finds_dead(situation.config(), place) &&
+                           (situation.verdict.doubt == 0s || silence >= situation.silence_to_suspend());
+  if (has_stopped) {
+    suspend(draft_, place, situation);
+    std::erase(slow_, place);
+  }
+  // A new epoch is a fresh promise to all its holders. Deciding one while a holder's death is not yet certain would
+  // stall writes for a second lease.
+  is_premature_ |= member.holds() && !has_stopped && std::ranges::count(slow_, place) == 0;
+  // Only the first holder listens for witnesses.
+  const bool loses_vote =
+      (member.holds() ? has_stopped : situation.replica.leads()) && silence > situation.silence_to_unseat();
+  if (loses_vote) {
+    draft_.dismiss(place, absence_after(silence, situation));
+  }
+  if (has_stopped || (loses_vote && member.suspended)) {
+    dead_.push_back(member.peer);
+  }
+}
+
+// Holders that were cut off together return together, or the newcomer that kept three copies would split their team.
+void Plan::return_together(const Situation& situation) {
+  for (size_t place = 0; place < survey_.replies.size(); ++place) {
+    const Member& member = situation.config().members[place];
+    if (member.suspended && member.suspensions == 1 && survey_.replies[place] &&
+        situation.verdict.members[place].on_time >= kProbations.front() / 2) {
+      draft_.take_back_for_newcomer(place);
+    }
+  }
+}
+
+Plan::Need Plan::find_need(const Config& config) const {
+  if (!draft_.lacks_members() && draft_.staying_holders() >= kMinCopies + slow_.size()) {
+    return Need::nothing;
+  }
+  bool writes_wait = !slow_.empty() || config.holder_count() < kMinCopies || config.first_holder() == nullptr;
+  for (size_t holder = 0; holder < config.holder_count(); ++holder) {
+    const std::optional<wire::SurveyReply>& reply = survey_.replies[holder];
+    writes_wait |= !reply || from_wire(reply->peer()) != config.members[holder].peer;
+  }
+  // Another machine may be far away.
+  ConfigDraft prompt = draft_;
+  std::ranges::for_each(slow_, [&](size_t member) { prompt.release(member); });
+  return writes_wait && !prompt.is_confined() ? Need::quickest_candidates : Need::best_candidates;
+}
+
+std::optional<Config> Plan::finish(const Situation& situation, const std::vector<Candidate>& candidates,
+                                   bool has_long_failed) {
+  staff(situation, candidates);
+  if (has_long_failed) {
+    draft_.recruit_second_machine(candidates);
+  }
+  if (situation.replica.holds()) {
+    const size_t me = *situation.replica.place();
+    resigns_ = may_resign(situation);
+    if (resigns_) {
+      situation.is_leaving ? draft_.dismiss(me, Absence::leaving) : draft_.release(me);
+    } else if (!must_go_ && (draft_.staying_holders() < draft_.wanted_holders() ||
+                             (draft_.is_confined() && draft_.is_last_elsewhere(me)))) {
+      draft_.retire(me, false);
+    }
+  }
+  return draft_.finish();
+}
+
+void Plan::staff(const Situation& situation, const std::vector<Candidate>& candidates) {
+  const Config& config = situation.config();
+  draft_.recruit(candidates);
+  // A slow holder is better than no writes at all.
+  for (size_t member = 0; member < survey_.replies.size(); ++member) {
+    if (survey_.replies[member]) {
+      draft_.take_back_if_needed(member);
+    }
+  }
+  // So is a full one that still has its copy, since it takes removals.
+  for (size_t member = 0; member < survey_.replies.size(); ++member) {
+    if (survey_.replies[member] && config.lists(config.members[member].peer)) {
+      draft_.make_up_three_with(member);
+    }
+  }
+  for (const size_t member : slow_) {
+    ConfigDraft without = draft_;
+    suspend(without, member, situation);
+    without.recruit(without.is_confined() ? no_worse_than(member, config, candidates) : candidates);
+    if (without.is_writable()) {
+      draft_ = std::move(without);
+    }
+  }
+}
+
+bool Plan::may_resign(const Situation& situation) const {
+  const Member& me = *situation.replica.me();
+  const size_t place = *situation.replica.place();
+  // A newcomer that cannot even sync a removal makes way for another machine. A restarted holder may have a whole copy.
+  const bool is_of_use = me.role == Role::serving || !situation.unsynced || situation.has_earlier_copy;
+  if (is_of_use && draft_.is_last_elsewhere(place)) {
+    return false;
+  }
+  const bool copies_suffice = draft_.serving_besides(place, true) >= kMinCopies;
+  // While an unfit holder stays, the range takes removals at best. With two holders it would take nothing.
+  if (situation.replica.unfit()) {
+    return copies_suffice || (me.role == Role::filling && draft_.holder_count() > kMinCopies);
+  }
+  const bool is_replaced = draft_.serving_besides(place, false) >= draft_.wanted_holders();
+  return me.retiring && (is_replaced || (situation.is_leaving && copies_suffice && !draft_.awaits_fill()));
+}
+
+}  // namespace mosaic::dht

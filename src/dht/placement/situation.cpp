@@ -1,0 +1,141 @@
+#include "dht/placement/situation.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "runtime/hash.h"
+
+namespace mosaic::dht {
+namespace {
+
+constexpr Duration kDeadVoterPause = 4s;
+
+// From `least` times the span to half of the span more, and always the same for one value.
+Duration scatter(Duration span, double least, uint64_t value) {
+  const double share = static_cast<double>(hash64(bytes_of(value)) % 1000) / 1000;
+  return std::chrono::duration_cast<Duration>((least + (share / 2)) * span);
+}
+
+auto places(size_t count) { return std::views::iota(size_t{0}, count); }
+
+}  // namespace
+
+Time Situation::due(const Tries& tries) const {
+  if (has_own_business()) {
+    return Time::min();
+  }
+  // On the small side of a partition nobody tries. Restarted members look silent too, but they act for themselves.
+  if (!reaches_quorum(kHeartbeatInterval)) {
+    return Time::max();
+  }
+  if (replica.accepted() || replica.resigned()) {
+    return Time::min();
+  }
+  // Holders notice each other's deaths.
+  if (!replica.holds()) {
+    return now + (kOrphanedAfter - verdict.holders_unheard);
+  }
+  return std::min(replica.leads() ? due_as_first_holder(tries) : Time::max(),
+                  replica.me()->votes ? turn_to_suspend(tries) : Time::max());
+}
+
+bool Situation::has_own_business() const {
+  const Member* me = replica.me();
+  if (me == nullptr || is_leaving || replica.damaged() || replica.unfit()) {
+    return true;
+  }
+  // A peer whose disk saves nothing is missing from a majority, so it gives its seats to others.
+  if (!me->holds()) {
+    return unsynced >= kUnseatAfter;
+  }
+  return (me->role == Role::filling && replica.filled()) || (me->retiring && config().count(Role::filling) == 0);
+}
+
+bool Situation::finds_another_slow() const {
+  return replica.holds() && !verdict.members[*replica.place()].is_slow &&
+         std::ranges::any_of(verdict.members, &Standing::is_slow);
+}
+
+Time Situation::turn_to_suspend(const Tries& tries) const {
+  const auto holders = std::span(verdict.members).first(config().holder_count());
+  const Duration longest_silence = std::ranges::max(holders, {}, &Standing::unheard).unheard;
+  const auto turns_before_mine = std::ranges::count_if(holders.first(*replica.place()), [](const Standing& holder) {
+    return holder.unheard < 2 * kHeartbeatInterval && !holder.is_slow;
+  });
+  return std::min(tries.slow_holder_since.value_or(Time::max()), now - longest_silence + silence_to_suspend()) +
+         (turns_before_mine * (kTurnToAct + verdict.slack));
+}
+
+Time Situation::due_as_first_holder(const Tries& tries) const {
+  const ConfigDraft next = draft();
+  const auto returns = [&](size_t member) { return may_return(member) && next.wants_back(member); };
+  const auto is_overdue = [&](size_t place) {
+    const Member& member = config().members[place];
+    return !member.holds() &&
+           verdict.members[place].unreached > (member.votes ? silence_to_unseat() : silence_to_replace());
+  };
+  if ((next.is_confined() && network.machines > 1) || std::ranges::any_of(places(config().members.size()), returns)) {
+    return Time::min();
+  }
+  if (std::ranges::any_of(places(config().members.size()), is_overdue)) {
+    return std::min(tries.next_routine, tries.rest_until + kDeadVoterPause);
+  }
+  // Half of the machines may be missing, and then no survey would find better places for the votes.
+  const bool can_wait = has_mass_outage && config().voter_count() == kVoters && next.staying_holders() >= kMinCopies &&
+                        config().any_suspended();
+  return (next.lacks_members() && !can_wait) || next.has_surplus() ? tries.next_routine : Time::max();
+}
+
+bool Situation::reaches_quorum(Duration within) const {
+  const size_t answering = std::ranges::count_if(places(config().members.size()), [&](size_t place) {
+    return config().members[place].votes && verdict.members[place].unanswered <= within + verdict.slack;
+  });
+  return !replica.holds() || answering >= config().majority();
+}
+
+// A holder without a vote gets no heartbeats, so the last one that it left unanswered says nothing of it now.
+size_t Situation::silent_voters() const {
+  return std::ranges::count_if(places(config().members.size()), [this](size_t place) {
+    return config().members[place].votes && verdict.members[place].unanswered > kUnseatAfter;
+  });
+}
+
+Duration Situation::silence_to_unseat() const {
+  // One silent voter is no danger, and a lossy one would otherwise lose and regain its seat all the time.
+  const size_t silent = silent_voters();
+  // Most mass outages pass, so then only a range with no vote to spare is in a hurry.
+  const bool can_wait = has_mass_outage && silent < config().voter_count() - config().majority();
+  return silent > 1 && !can_wait ? kUnseatAfter + verdict.slack + verdict.doubt : silence_to_replace();
+}
+
+Duration Situation::silence_to_replace() const {
+  const Duration usual = has_mass_outage ? kReplaceInOutageAfter : kReplaceAfter;
+  return scatter(usual, 0.75, static_cast<uint64_t>(config().range.first)) + verdict.slack;
+}
+
+bool Situation::may_return(size_t member) const {
+  const Member& out = config().members[member];
+  const Standing& standing = verdict.members[member];
+  if (!out.suspended || !standing.on_time) {
+    return false;
+  }
+  // The peers of one machine return one by one, since it may cope with only some of them.
+  const Duration probation = scatter(kProbations.at(std::min<size_t>(out.suspensions - 1, kProbations.size() - 1)), 1,
+                                     static_cast<uint64_t>(out.peer.id));
+  const bool is_no_worse = verdict.all_stall && standing.unanswered == 0s;
+  return now - replica.known_since(member) >= probation && (standing.on_time >= probation || is_no_worse);
+}
+
+ConfigDraft Situation::draft() const {
+  ConfigDraft next(config(), network);
+  for (const size_t member : places(replica.leads() ? config().members.size() : 0)) {
+    const Time out_since = replica.known_since(member);
+    const Time caught_up_at = std::clamp(verdict.members[member].kept_up_at, out_since, out_since + kLatestReprieve);
+    if (now - caught_up_at >= kReprieve + silence_to_replace()) {
+      next.give_up_on(member);
+    }
+  }
+  return next;
+}
+
+}  // namespace mosaic::dht

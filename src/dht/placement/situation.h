@@ -1,0 +1,60 @@
+#pragma once
+
+#include "dht/consensus/replica.h"
+#include "dht/placement/config_draft.h"
+
+namespace mosaic::dht {
+
+// All that a member goes by when it decides for a range, and the deadlines that follow from it. It does no I/O.
+struct Situation {
+  // What the member remembers of its tries in this epoch.
+  struct Tries {
+    Time rest_until{};
+    // Improvements that found nobody to recruit are tried less and less often.
+    Time next_routine{};
+    // Since when it has found another holder slow.
+    std::optional<Time> slow_holder_since;
+  };
+
+  const Replica& replica;
+  Verdict verdict;
+  Time now;
+  // Of all the live peers.
+  Spread network;
+  bool has_mass_outage = false;
+  bool is_leaving = false;
+  // For how long this peer's disk has saved nothing.
+  std::optional<Duration> unsynced = std::nullopt;
+  // If so, whether it has data of the range from before it started.
+  bool has_earlier_copy = false;
+
+  const Config& config() const { return replica.config(); }
+
+  // When this peer should next plan an epoch, if nothing changes. Time::max() for never.
+  Time due(const Tries& tries) const;
+  bool finds_another_slow() const;
+  // Whether nothing but its turn keeps this holder from suspending another.
+  bool takes_turns() const {
+    return !has_own_business() && reaches_quorum(kHeartbeatInterval) && !replica.accepted() && !replica.resigned() &&
+           replica.holds() && replica.me()->votes;
+  }
+  // Whether a majority answers this peer's heartbeats in that time. A witness sends none, and assumes so.
+  bool reaches_quorum(Duration within) const;
+  // Only the first holder can tell these two.
+  size_t silent_voters() const;
+  bool may_return(size_t member) const;
+
+  Duration silence_to_suspend() const { return kLease + verdict.slack + verdict.doubt; }
+  Duration silence_to_unseat() const;
+  Duration silence_to_replace() const;
+  // The current configuration, with no place kept for those that have been suspended for too long.
+  ConfigDraft draft() const;
+
+ private:
+  bool has_own_business() const;
+  Time turn_to_suspend(const Tries& tries) const;
+  // For what only the first holder watches: witnesses, suspended members and the range's shape.
+  Time due_as_first_holder(const Tries& tries) const;
+};
+
+}  // namespace mosaic::dht
