@@ -47,9 +47,8 @@ Replica::Replica(Config config, Incarnation self, Time now, std::optional<Replic
   }
   if (earlier) {
     noted_.set_copy_current_at(earlier->noted_.copy_current_at());
-    whole_through_ = earlier->whole_through();
+    copy_ = earlier->copy_;
     predates_run_ = earlier->predates_run_;
-    is_leftover_ = earlier->is_leftover_;
     recent_ = std::move(earlier->recent_);
   }
   if (earlier && earlier->holds() && holds() && earlier->me()->admitted == me()->admitted) {
@@ -58,7 +57,9 @@ Replica::Replica(Config config, Incarnation self, Time now, std::optional<Replic
     is_newly_admitted_ = true;
     recent_.start_at(me()->admitted);
   }
-  intact_ = !earlier || earlier->intact_ || is_whole();
+  if (is_whole()) {
+    copy_.note_whole(config_.epoch);
+  }
 }
 
 Replica::Replica(const wire::ReplicaNote& note, Incarnation self, Time now)
@@ -182,13 +183,14 @@ void Replica::note_batch(Epoch epoch, const Batch& batch, Time now) {
 }
 
 void Replica::note_damage() {
-  intact_ = false;
-  holding_.damaged |= holds();
-  whole_through_.reset();
+  copy_.note_damage();
+  if (holds()) {
+    holding_.fill = Fill::damaged;
+  }
 }
 
 void Replica::note_deletion() {
-  whole_through_.reset();
+  copy_.note_deletion();
   recent_.forget_before(Time::max());
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "dht/config.h"
+#include "dht/consensus/copy.h"
 #include "dht/consensus/recent_writes.h"
 #include "dht/liveness/verdict.h"
 
@@ -49,7 +50,7 @@ class Replica {
   // This is the first epoch of its admission as a holder that it has heard of, so it has acknowledged nothing since.
   bool is_newly_admitted() const { return is_newly_admitted_; }
   // Has every write that was acknowledged in this epoch or before.
-  bool is_whole() const { return place_ && me()->role == Role::serving && !holding_.damaged; }
+  bool is_whole() const { return place_ && me()->role == Role::serving && !damaged(); }
   bool leads() const { return is_whole() && !outdated() && config_.first_holder() == me(); }
   // Whole here, and no holder is coming or going.
   bool is_settled() const;
@@ -108,24 +109,22 @@ class Replica {
   void note_tried(size_t member, Time through) { ties_[member].tried_through = through; }
   RecentWrites::Place& deletions_sent_to(size_t member) { return ties_[member].deletions_sent_to; }
   // The last epoch whose acknowledged writes the copy is known to have, even if this peer has stopped holding since.
-  std::optional<Epoch> whole_through() const { return is_whole() ? config_.epoch : whole_through_; }
-  // REQUIRES: the fill is synced.
-  void note_filled() { holding_.filled = true; }
-  bool filled() const { return holding_.filled; }
+  std::optional<Epoch> whole_through() const { return is_whole() ? config_.epoch : copy_.whole_through(); }
+  // REQUIRES: the fill is synced, and the copy is not `damaged`.
+  void note_filled() { holding_.fill = Fill::done; }
+  bool filled() const { return holding_.fill == Fill::done; }
   // Some of the copy was lost, or all of it deleted.
   void note_damage();
   void note_deletion();
-  bool damaged() const { return holding_.damaged; }
-  // The copy has lost nothing in this run, or has been whole since. A write that the store refused is no loss.
-  bool intact() const { return intact_; }
+  bool damaged() const { return holding_.fill == Fill::damaged; }
+  bool intact() const { return copy_.is_intact(); }
   // This peer knew the range before it last started.
   bool predates_run() const { return predates_run_; }
   // Whether the store refuses the range's writes.
   void set_unfit(bool unfit) { holding_.unfit = unfit && holds(); }
   bool unfit() const { return holding_.unfit; }
-  // The range has no more use for the copy, but a forced recovery may. Until it is deleted, nothing is filled into it.
-  bool is_leftover() const { return is_leftover_; }
-  void set_leftover(bool is_leftover) { is_leftover_ = is_leftover; }
+  bool is_leftover() const { return copy_.is_leftover(); }
+  void set_leftover(bool is_leftover) { copy_.set_leftover(is_leftover); }
   // Whether the copy, if there is one, may keep what the other holders have deleted and forgotten by this reading of
   // the NetworkClock.
   bool is_stale(int64_t network_seconds) const;
@@ -157,11 +156,12 @@ class Replica {
     // When this peer asked for the last promise that the member gave it.
     std::optional<Time> granted_at;
   };
+  // Only a new admission mends a damaged one.
+  enum class Fill : uint8_t { under_way, done, damaged };
   // For as long as one admission as a holder lasts.
   struct Holding {
     Time lease_until{};
-    bool filled = false;
-    bool damaged = false;
+    Fill fill = Fill::under_way;
     bool unfit = false;
     std::optional<Time> compare_at;
     uint64_t reads_since_tick = 0;
@@ -190,10 +190,8 @@ class Replica {
 
   // For as long as the copy lasts in this run.
   RecentWrites recent_;
-  std::optional<Epoch> whole_through_;
-  bool intact_ = true;
+  Copy copy_;
   bool predates_run_ = false;
-  bool is_leftover_ = false;
 };
 
 }  // namespace mosaic::dht
