@@ -19,7 +19,6 @@ Leases::Leases(Context& context, Replicas& replicas, Probes& probes, LoadExchang
       replicas_(replicas),
       probes_(probes),
       loads_(std::move(loads)),
-      last_beat_(context.now()),
       retry_after_(kFirstRetry),
       retry_(context.clock()),
       metronome_(context.clock()) {
@@ -32,8 +31,6 @@ Leases::Leases(Context& context, Replicas& replicas, Probes& probes, LoadExchang
 
 void Leases::beat() {
   const Time now = context_.now();
-  neighbours_.beat(now);
-  last_beat_ = now;
   hear(context_.self.contact(), context_.own_strikes(), loads_.own());
 
   Round round;
@@ -129,9 +126,11 @@ void Leases::time_all_voters(Round& round, Replica& replica) {
 bool Leases::can_listen_to(const Replica& replica, size_t member) const {
   const Member& voter = replica.config().members[member];
   const Neighbour& caller = neighbours_[voter];
-  return caller.promised_from && voter.holds() && !caller.unanswered_since && last_beat_ >= caller.suspect_until &&
-         last_beat_ < *caller.promised_from + kListenFor && replica.granted_at(member) >= caller.promised_from &&
-         replica.config().majority() >= kHolders && neighbours_.stretch(kListenFor) < kTrustedLease;
+  return caller.promised_from && voter.holds() && !caller.unanswered_since &&
+         neighbours_.last_beat() >= caller.suspect_until &&
+         neighbours_.last_beat() < *caller.promised_from + kListenFor &&
+         replica.granted_at(member) >= caller.promised_from && replica.config().majority() >= kHolders &&
+         neighbours_.stretch(kListenFor) < kTrustedLease;
 }
 
 void Leases::claim(Round& round, Replica& replica, transport::Contact to) {
@@ -201,8 +200,8 @@ void Leases::renew_short_leases() {
 }
 
 void Leases::suspect(Incarnation neighbour) {
-  if (neighbours_[neighbour].exchanged_at) {
-    neighbours_.all()[neighbour].suspect_until = context_.now() + kListenFor;
+  if (const auto found = neighbours_.all().find(neighbour); found != neighbours_.all().end()) {
+    found->second.suspect_until = context_.now() + kListenFor;
     follow_up_soon();
   }
 }
@@ -214,7 +213,7 @@ void Leases::follow_up_soon() {
 std::map<Incarnation, bool> Leases::take_new_suspects() {
   std::map<Incarnation, bool> suspects;
   for (auto& [run, neighbour] : neighbours_.all()) {
-    const size_t evidence = neighbour.exchanged_at ? std::min(neighbour.line.size(), kStrikesOnLine) : 0;
+    const size_t evidence = std::min(neighbour.line.size(), kStrikesOnLine);
     const bool is_suspect = context_.now() < neighbour.suspect_until;
     if (evidence > neighbour.strikes_told || (is_suspect && !neighbour.told_as_suspect)) {
       suspects[run] = evidence > neighbour.strikes_told;
@@ -255,8 +254,7 @@ void Leases::send(Round round) {
 Task<> Leases::exchange(Message message) {
   auto& [to, heartbeat] = message;
   const Time asked_at = context_.now();
-  Neighbour& neighbour = neighbours_.all()[to.incarnation];
-  neighbour.exchanged_at = asked_at;
+  Neighbour& neighbour = neighbours_.edit(to.incarnation, asked_at);
   neighbour.unanswered_since = neighbour.unanswered_since.value_or(asked_at);
   heartbeat.set_deaf(neighbours_.unanswered_for(to.incarnation, asked_at) > kLease);
   neighbour.awaited_until = asked_at + neighbours_.stretch(heartbeat.deaf() ? kHeartbeatInterval : kAskWitnessesAfter);
@@ -271,7 +269,7 @@ Task<> Leases::exchange(Message message) {
   if (!reply || !answered.ParseFromString(reply->body) || answered.verdicts_size() != heartbeat.claims_size()) {
     co_return;
   }
-  Neighbour& replier = neighbours_.all()[reply->from];
+  Neighbour& replier = neighbours_.edit(reply->from, context_.now());
   replier.replied_at = replier.heard = context_.now();
   replier.stamp = answered.stamp();
   replier.round_trip = reply->round_trip;
@@ -293,9 +291,8 @@ Task<> Leases::exchange(Message message) {
 }
 
 void Leases::hear(transport::Contact from, const wire::Strikes& strikes, const wire::Load& load) {
-  Neighbour& neighbour = neighbours_.all()[from.incarnation];
   const Time now = context_.now();
-  neighbour.exchanged_at = now;
+  Neighbour& neighbour = neighbours_.edit(from.incarnation, now);
   neighbour.full_since = load.full() ? std::optional(neighbour.full_since.value_or(now)) : std::nullopt;
   // A holder is judged by all the others, so each times it for itself once it has been late for one.
   for (const wire::Strikes::Count& count : strikes.counts()) {
@@ -312,7 +309,7 @@ wire::HeartbeatReply Leases::answer(transport::Contact from, const wire::Heartbe
   const Time now = context_.now();
   hear(from, heartbeat.strikes(), heartbeat.load());
   context_.network_clock.hear(heartbeat.network_clock());
-  Neighbour& caller = neighbours_.all()[from.incarnation];
+  Neighbour& caller = neighbours_.edit(from.incarnation, now);
   // A holder that can send but not receive stalls writes like a dead one, so it must count as silent.
   caller.heard = heartbeat.deaf() ? caller.heard : now;
   // Another run's clock has nothing to do with this one's.

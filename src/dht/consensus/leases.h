@@ -70,7 +70,6 @@ class Leases {
   Probes& probes_;
   Neighbours& neighbours_ = context_.neighbours;
   LoadExchange loads_;
-  Time last_beat_;
   // The lowest of the neighbours that the last beat left to call.
   std::optional<Incarnation> caller_;
   Time last_retry_{};

@@ -37,27 +37,17 @@ Spell Neighbours::spell_between(const Member& one, const Member& other) const {
 }
 
 void Neighbours::tick(Time now, bool is_congested) {
+  awake_since_ = has_stalled(now) ? now : awake_since_;
+  last_beat_ = now;
   busy_until_ = is_congested ? now + kStrikeLife : busy_until_;
   round_trip_ = std::exchange(quickest_, std::nullopt).value_or(round_trip_);
-  std::erase_if(all_, [&](const auto& entry) {
-    return now > entry.second.last_used + kForgetNeighbourAfter && !entry.second.exchanged_at;
-  });
+  std::erase_if(all_, [&](const auto& entry) { return now > entry.second.last_used + kForgetNeighbourAfter; });
   std::erase_if(spells_, [&](const auto& entry) { return now > entry.second.until + kForgetNeighbourAfter; });
   const auto is_forgiven = [&](Time struck) { return now - struck >= kStrikeLife; };
   for (auto& [run, known] : all_) {
     std::erase_if(known.line, is_forgiven);
     std::erase_if(known.batches, is_forgiven);
     known.stall = known.stall > kStrikeAfter ? known.stall - (known.stall / kStallFadesBy) : 0s;
-  }
-}
-
-void Neighbours::beat(Time now) {
-  awake_since_ = has_stalled(now) ? now : awake_since_;
-  last_beat_ = now;
-  for (auto& [run, known] : all_) {
-    if (known.exchanged_at && now - *known.exchanged_at > 60s) {
-      static_cast<Pulse&>(known) = {};
-    }
   }
 }
 

@@ -10,12 +10,18 @@
 
 namespace mosaic::dht {
 
-struct Pulse {
-  std::optional<Time> exchanged_at;
+// All that this peer has seen and heard of one run of another.
+struct Neighbour {
+  Time last_used{};
+
   // Silence.
   Time heard{};
   std::optional<Time> unanswered_since;
   Time awaited_until{};
+  // When other holders were last asked to try it, and when it last answered one.
+  Time sought_at = Time::min();
+  Time reached_by_others_at = Time::min();
+  // Nothing unless its last heartbeat said that it has no room.
   std::optional<Time> full_since;
 
   // Its last reply to a heartbeat: when it was sent by its own clock, when it came, and its time on the way.
@@ -30,14 +36,6 @@ struct Pulse {
   // What the other holders were last told of it.
   bool told_as_suspect = false;
   size_t strikes_told = 0;
-};
-
-// All that this peer has seen and heard of one run of another.
-struct Neighbour : Pulse {
-  Time last_used = Time::min();
-  // When other holders were last asked to try it, and when it last answered one.
-  Time sought_at = Time::min();
-  Time reached_by_others_at = Time::min();
 
   // This peer's strikes against it, oldest first, and the longest that a late reply has taken, which fades.
   std::vector<Time> line;
@@ -98,7 +96,6 @@ class Neighbours {
 
   // Call it before each round of heartbeats.
   void tick(Time now, bool is_congested);
-  void beat(Time now);
   void strike(Incarnation run, std::vector<Time> Neighbour::* kind, Time now);
   void hear(Incarnation speaker, const wire::Strikes& strikes, Time now);
   void note_round_trip(Duration took) { quickest_ = std::min(quickest_.value_or(took), took); }
@@ -112,6 +109,7 @@ class Neighbours {
   // Time that this peer spent stalled counts in neither of these two.
   Duration unheard_for(const Member& member, Time now) const;
   Duration unanswered_for(Incarnation run, Time now) const;
+  Time last_beat() const { return last_beat_; }
   bool is_idle(Time now) const { return now >= idle_from_; }
   // Whether this peer has lately been congested.
   bool is_busy(Time now) const { return now < busy_until_; }

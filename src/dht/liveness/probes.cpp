@@ -100,7 +100,7 @@ void Probes::seek(const PeerInfo& silent, const Config& config) {
   if (holders.empty() || context_.now() < neighbours_[silent.incarnation].sought_at + kMissedBeat) {
     return;
   }
-  neighbours_.all()[silent.incarnation].sought_at = context_.now();
+  neighbours_.edit(silent.incarnation, context_.now()).sought_at = context_.now();
   for (const PeerInfo& holder : holders | std::views::take(kHolders - 1)) {
     tasks_.spawn(seek_through(silent, holder));
   }
@@ -114,7 +114,7 @@ Task<bool> Probes::reaches(PeerInfo silent, PeerInfo through) {
 
 Task<> Probes::seek_through(PeerInfo silent, PeerInfo holder) {
   if (co_await reaches(silent, holder)) {
-    neighbours_.all()[silent.incarnation].reached_by_others_at = context_.now();
+    neighbours_.edit(silent.incarnation, context_.now()).reached_by_others_at = context_.now();
   }
 }
 

@@ -94,10 +94,8 @@ void Reconfigurer::review() {
     if (efforts.under_way) {
       continue;
     }
-    if (seen.takes_turns()) {
-      efforts.slow_holder_since =
-          seen.finds_another_slow() ? std::optional(efforts.slow_holder_since.value_or(now)) : std::nullopt;
-    }
+    efforts.slow_holder_since =
+        seen.finds_another_slow() ? std::optional(efforts.slow_holder_since.value_or(now)) : std::nullopt;
     const Time when = std::max({seen.due(efforts), efforts.rest_until, replica.contested_until()});
     if (when <= now) {
       to_attend.push_back(replica.config());

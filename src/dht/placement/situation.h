@@ -33,11 +33,6 @@ struct Situation {
   // When this peer should next plan an epoch, if nothing changes. Time::max() for never.
   Time due(const Tries& tries) const;
   bool finds_another_slow() const;
-  // Whether nothing but its turn keeps this holder from suspending another.
-  bool takes_turns() const {
-    return !has_own_business() && reaches_quorum(kHeartbeatInterval) && !replica.accepted() && !replica.resigned() &&
-           replica.holds() && replica.me()->votes;
-  }
   // Whether a majority answers this peer's heartbeats in that time. A witness sends none, and assumes so.
   bool reaches_quorum(Duration within) const;
   // Only the first holder can tell these two.

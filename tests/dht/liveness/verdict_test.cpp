@@ -114,7 +114,6 @@ std::vector<Neighbours> live_through(const Row& row) {
     for (const char name : std::string_view("ABCD")) {
       Neighbours& holder = holders[place_of(name)];
       holder.tick(now, has(row.congested, name));
-      holder.beat(now);
       for (const Strikes& strikes : row.strikes) {
         for (const char late : has(strikes.by, name) ? strikes.against : "") {
           if (late != name && ago < strikes.line) {
@@ -173,7 +172,6 @@ TEST(Verdict, TimeThatTheJudgeSpentStalledIsNoSilence) {
   EXPECT_EQ(verdict_of(own, row).members[place_of('D')].unheard, 10s);
   EXPECT_EQ(verdict_of(own, row, kNow + 20s).members[place_of('D')].unheard, 0s);
   own.tick(kNow + 20s, false);
-  own.beat(kNow + 20s);
   EXPECT_EQ(verdict_of(own, row, kNow + 21s).members[place_of('D')].unheard, 1s);
 }
 
