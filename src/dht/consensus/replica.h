@@ -58,7 +58,7 @@ class Replica {
   bool binds(const PeerInfo& self) const { return consented() || config_.seat_of(self) || config_.lists(self); }
   // When this run first knew of the member as a holder, or as none. Silence counts from here at the earliest.
   Time known_since(size_t member) const { return known_since_[member]; }
-  Verdict verdict(const Evidence& evidence) const { return judge(config_, known_since_, evidence); }
+  RangeVerdict verdict(const Evidence& evidence) const { return judge(config_, known_since_, evidence); }
   Time last_contact() const { return last_contact_; }
   void note_contact(Time now) { last_contact_ = now; }
 

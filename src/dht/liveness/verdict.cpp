@@ -232,18 +232,18 @@ class Panel {
 
 }  // namespace
 
-std::vector<size_t> Verdict::slow_holders() const {
+std::vector<size_t> RangeVerdict::slow_holders() const {
   std::vector<size_t> slow;
   std::ranges::copy_if(std::views::iota(size_t{0}, members.size()), std::back_inserter(slow),
                        [this](size_t place) { return members[place].is_slow; });
   return slow;
 }
 
-Verdict judge(const Config& config, std::span<const Time> known_since, const Evidence& evidence) {
+RangeVerdict judge(const Config& config, std::span<const Time> known_since, const Evidence& evidence) {
   const Neighbours& neighbours = evidence.neighbours;
   const Time now = evidence.now;
   const Panel panel(config, evidence);
-  Verdict verdict{.doubt = panel.doubt(), .all_stall = panel.all_stall(), .slack = neighbours.stretch(0s)};
+  RangeVerdict verdict{.doubt = panel.doubt(), .all_stall = panel.all_stall(), .slack = neighbours.stretch(0s)};
   verdict.members.reserve(config.members.size());
   for (size_t place = 0; place < config.members.size(); ++place) {
     const Member& member = config.members[place];

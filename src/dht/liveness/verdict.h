@@ -35,7 +35,7 @@ struct Standing {
   Time kept_up_at{};
 };
 
-struct Verdict {
+struct RangeVerdict {
   // By place.
   std::vector<Standing> members;
   // How much longer than usual a member must be silent to count as dead. Zero unless the network is congested, all the
@@ -54,7 +54,7 @@ struct Verdict {
 };
 
 // A member's silence counts from its `known_since` at the earliest.
-Verdict judge(const Config& config, std::span<const Time> known_since, const Evidence& evidence);
+RangeVerdict judge(const Config& config, std::span<const Time> known_since, const Evidence& evidence);
 
 // Whether there are strikes between this holder and another that answers. Then it times all the voters, since only the
 // others can show whose line is at fault.

@@ -17,7 +17,7 @@ struct Situation {
   };
 
   const Replica& replica;
-  Verdict verdict;
+  RangeVerdict verdict;
   Time now;
   // Of all the live peers.
   Spread network;

@@ -72,7 +72,7 @@ wire::SurveyReply Surveyor::answer(const Config& config) {
   }
   reply.set_hesitates(!replica->place() && (seeks_later_epoch(config) || context_.now() < joins_from(*replica)));
   reply.set_intact(replica->intact());
-  const Verdict verdict = replica->verdict(context_.evidence());
+  const RangeVerdict verdict = replica->verdict(context_.evidence());
   for (size_t member = 0; member < config.holder_count(); ++member) {
     if (verdict.members[member].unheard >= kLease + verdict.slack) {
       reply.add_unheard(static_cast<uint64_t>(config.members[member].peer.incarnation));
@@ -123,7 +123,7 @@ Task<> Surveyor::ask_holders(Config config, std::vector<PeerInfo> holders) {
 
 Task<Survey> Surveyor::survey(Config config, std::optional<Duration> grace) {
   const Replica& replica = *replicas_.at(config);
-  const Verdict verdict = replica.verdict(context_.evidence());
+  const RangeVerdict verdict = replica.verdict(context_.evidence());
   const bool has_slow_holder = std::ranges::any_of(verdict.members, &Standing::is_slow);
   std::set<uint32_t> prompt_machines;
   for (size_t holder = 0; holder < config.holder_count(); ++holder) {

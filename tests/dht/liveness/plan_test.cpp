@@ -100,8 +100,8 @@ Config config_of(const Row& row) {
   return config;
 }
 
-Verdict verdict_of(const Config& config, const Row& row) {
-  Verdict verdict{.doubt = row.doubt, .holders_unheard = 0s};
+RangeVerdict verdict_of(const Config& config, const Row& row) {
+  RangeVerdict verdict{.doubt = row.doubt, .holders_unheard = 0s};
   for (const Member& member : config.members) {
     const Duration silence = has(row.silent, member) ? row.silent_for : 0s;
     verdict.members.push_back({.is_slow = has(row.slow, member),

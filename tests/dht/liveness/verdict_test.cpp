@@ -136,7 +136,7 @@ std::vector<Neighbours> live_through(const Row& row) {
   return holders;
 }
 
-Verdict verdict_of(const Neighbours& own, const Row& row, Time now = kNow) {
+RangeVerdict verdict_of(const Neighbours& own, const Row& row, Time now = kNow) {
   const Config config = range_of_seven(row.machines);
   const Evidence evidence{.neighbours = own,
                           .self = config.members.front().peer,
@@ -156,7 +156,7 @@ TEST(Verdict, FollowsEachRule) {
       own.edit(run_of(name), kNow).probe_passed_at = kNow;
     }
     own.note_demand(row.is_idle ? kNow - kDemandLasts : kNow);
-    const Verdict verdict = verdict_of(own, row);
+    const RangeVerdict verdict = verdict_of(own, row);
     std::string slow;
     for (const size_t place : verdict.slow_holders()) {
       slow += static_cast<char>('A' + place);
@@ -182,7 +182,7 @@ TEST(Verdict, AWitnessIsReachedIfItAnswersATrialOrAnotherHolder) {
   }
   own.edit(run_of('E'), kNow).trial_answered_at = kNow - 1s;
   own.edit(run_of('F'), kNow).reached_by_others_at = kNow - 2s;
-  const Verdict verdict = verdict_of(own, {});
+  const RangeVerdict verdict = verdict_of(own, {});
   EXPECT_EQ(verdict.members[place_of('E')].unreached, 1s);
   EXPECT_EQ(verdict.members[place_of('F')].unreached, 2s);
   EXPECT_EQ(verdict.members[place_of('G')].unreached, 9s);
