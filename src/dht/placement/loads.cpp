@@ -276,7 +276,8 @@ std::vector<PeerInfo> Loads::peers_near(const Config& config) const {
     // No machine is too far along the ring, since a range on one machine takes no writes.
     const bool has_machines =
         distinct(near, &PeerInfo::machine) >= (is_widest ? std::min(kVoters, all.machine_count()) : kVoters);
-    const bool has_regions = is_widest || Spread(near).regions >= std::min(kHolders, all.region_count());
+    const bool has_regions = is_widest || (Spread(near).regions >= std::min(kHolders, all.region_count()) &&
+                                           (all.region_count() < kRegionsToSpareOne || can_spare_any_region(near)));
     if (near.size() < count || (has_machines && has_regions)) {
       std::ranges::shuffle(near, context_.runtime.random);
       return near;
