@@ -14,7 +14,6 @@ namespace {
 
 constexpr const char* kFileName = "addresses";
 constexpr uint32_t kFormatVersion = 1;
-constexpr size_t kMaxRemembered = 64;
 constexpr size_t kStrangersReferred = 8;
 constexpr size_t kMatesReferred = 64;
 constexpr uint64_t kKnocksAtHome = 2;

@@ -10,6 +10,8 @@
 
 namespace mosaic::dht {
 
+inline constexpr size_t kMaxRemembered = 64;
+
 // Chooses gossip partners, and keeps some addresses on disk so that the next run needs no invite.
 class AddressBook : public Partners {
  public:

@@ -2,13 +2,37 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "dht/common_wire.h"
+#include "dht/directory/address_book.h"
 
 namespace mosaic::dht {
+namespace {
+
+// A peer that is started late leaves an unused address on a host that is up, which proves no other machine.
+bool surely_has_had_two_machines(const std::vector<PeerInfo>& present, const std::vector<PeerInfo>& absent) {
+  std::set<uint32_t> machines;
+  std::set<uint32_t> hosts;
+  for (const PeerInfo& run : present) {
+    hosts.insert(run.address.host);
+    if (!run.is_part_time) {
+      machines.insert(run.machine);
+    }
+  }
+  for (const PeerInfo& peer : absent) {
+    if (peer.incarnation != Incarnation::unknown || !hosts.contains(peer.address.host)) {
+      machines.insert(peer.machine);
+    }
+  }
+  return machines.size() > 1;
+}
+
+}  // namespace
 
 void FloorEvidence::hear(const wire::SurveyReply& reply) {
   allows_one_machine_ |= reply.allows_one_machine();
+  may_have_forgotten_ |= std::cmp_greater_equal(reply.remembered_size(), kMaxRemembered);
   for (const wire::Peer& told : reply.remembered()) {
     const PeerInfo peer = from_wire(told);
     if (PeerInfo& known = remembered_[peer.address]; known.id == PeerId{}) {
@@ -38,7 +62,12 @@ std::vector<PeerInfo> FloorEvidence::absentees(const Config& current, const std:
   }
   // A machine that has been off for long has left nothing but its address.
   for (const auto& [address, peer] : others) {
-    absent.push_back(peer.id != PeerId{} ? peer : PeerInfo{.id = PeerId{address.host}, .machine = address.host});
+    absent.push_back(
+        peer.id != PeerId{} ? peer : PeerInfo{.id = PeerId{address.host}, .address = address, .machine = address.host});
+  }
+  // A large network keeps not even that. So if it has had two machines, it is taken to have had a third.
+  if (may_have_forgotten_ && surely_has_had_two_machines(present, absent)) {
+    absent.emplace_back();
   }
   return absent;
 }

@@ -19,6 +19,8 @@ class FloorEvidence {
   std::vector<PeerInfo> absentees(const Config& current, const std::vector<PeerInfo>& present) const;
 
   bool allows_one_machine_ = false;
+  // Some member remembers as many addresses as it can.
+  bool may_have_forgotten_ = false;
   std::map<Address, PeerInfo> remembered_;
 };
 

@@ -1,6 +1,9 @@
 // The floor of two machines: what sets it, what it refuses, and what lifts it.
+#include "dht/placement/floor.h"
+
 #include <ranges>
 
+#include "dht/common_wire.h"
 #include "tests/dht/replication/machines.h"
 
 namespace mosaic::dht::testing {
@@ -285,6 +288,30 @@ TEST(UpgradingToTheFloor, AMachineThatIsOffCounts) {
       EXPECT_EQ(writes_saved(network), 0);
     }
   }
+}
+
+TEST(UpgradingToTheFloor, ALargeNetworkOnTwoMachinesMayHaveForgottenAThird) {
+  TestNetwork network(machines(std::string(100, 'A') + "BC"));
+  network.world.run_for(5s);
+  network.peers.back().kill();
+  network.world.run_for(60s);
+  upgrade(network);
+  switch_off(network, "B");
+  EXPECT_EQ(writes_saved(network), 0);
+}
+
+TEST(UpgradingToTheFloor, ALargeNetworkOnOneHostGetsNoneThoughSomePeersStartLate) {
+  Config stored{.predates_floor = true};
+  wire::SurveyReply reply;
+  for (uint16_t port = 1; port <= kMaxRemembered; ++port) {
+    *reply.add_remembered() = to_wire(PeerInfo{.address = {1, port}});
+    if (port <= kVoters) {
+      stored.members.push_back({{PeerId{port}, Incarnation{port}, {1, port}, 7}});
+    }
+  }
+  FloorEvidence evidence;
+  evidence.hear(reply);
+  EXPECT_TRUE(evidence.steady_peers(stored, stored.peers(Role::witness)).empty());
 }
 
 TEST(UpgradingToTheFloor, SoItDoesIfTheOthersNeedARecovery) {
