@@ -16,6 +16,8 @@ constexpr std::string_view kNote = "lineage";
 constexpr int kMarksKept = 256;
 constexpr int kInvitationsKept = 4;
 constexpr size_t kOthersKept = 16;
+// Of one range's members, by docs/guarantees.md.
+constexpr size_t kMostOldDisks = 2;
 constexpr Duration kRefusalRemembered = 60s;
 constexpr Duration kWarningInterval = 10min;
 constexpr Duration kRelativesRemembered = 10min;
@@ -89,6 +91,7 @@ uint64_t Lineage::past_in(const Store& store) {
 void Lineage::save() {
   if (std::exchange(digest_, digest_of(own_)) != digest_of(own_)) {
     chosen_at_.reset();
+    awaited_at_.reset();
   }
   context_.store.put_note(kNote, own_.SerializeAsString());
   // A client or a spare has no other cause to sync.
@@ -183,16 +186,28 @@ std::string Lineage::statement() const {
   const auto ms_since = [this](std::optional<Time> time) { return time ? ((context_.now() - *time) / 1ms) + 1 : 0; };
   statement.set_upheld_ms_ago(ms_since(upheld_at()));
   statement.set_chosen_ms_ago(ms_since(chosen_at_));
+  statement.mutable_awaited_voters()->Add(awaited_voters_.begin(), awaited_voters_.end());
+  statement.set_awaited_ms_ago(ms_since(awaited_at_));
   return statement.SerializeAsString();
 }
 
 void Lineage::note_survey(const Config& config, std::span<const PeerInfo> answered, Time began) {
-  const size_t voters = std::ranges::count_if(config.members, [&](const Member& member) {
-    return member.votes && std::ranges::count(answered, member.peer.id, &PeerInfo::id) > 0;
-  });
-  if (config.range.contains(kAnchor) && voters >= voters_to_uphold(config)) {
+  if (!config.range.contains(kAnchor)) {
+    return;
+  }
+  std::vector<uint64_t> missing;
+  for (const Member& member : config.members) {
+    if (member.votes && std::ranges::count(answered, member.peer.id, &PeerInfo::id) == 0) {
+      missing.push_back(static_cast<uint64_t>(member.peer.id));
+    }
+  }
+  const size_t voters = config.voter_count() - missing.size();
+  if (voters >= voters_to_uphold(config)) {
     upheld_at_ = std::max(upheld_at_, std::optional(began));
   }
+  const bool may_be_old_disks = missing.size() <= kMostOldDisks && voters > 1;
+  awaited_voters_ = may_be_old_disks ? std::move(missing) : std::vector<uint64_t>();
+  awaited_at_ = began;
 }
 
 std::optional<Time> Lineage::upheld_at() const {
@@ -246,6 +261,11 @@ bool Lineage::is_in_this_run(uint64_t ms_ago) const {
   return ms_ago > 0 && std::cmp_less_equal(ms_ago, (context_.now() - started_) / 1ms);
 }
 
+bool Lineage::is_awaited_by(const wire::LineageStatement& other) const {
+  return is_in_this_run(other.awaited_ms_ago()) &&
+         std::ranges::count(other.awaited_voters(), static_cast<uint64_t>(context_.self.id)) > 0;
+}
+
 bool Lineage::should_follow(const wire::LineageStatement& other, const Heard& heard) const {
   const wire::Lineage& theirs = other.lineage();
   const bool is_empty = replicas_.empty() && !context_.directory.has_routes();
@@ -263,10 +283,12 @@ bool Lineage::should_follow(const wire::LineageStatement& other, const Heard& he
     return true;
   }
   // A stranger may have joined after the backup that this folder has just been restored from, even at an address that
-  // this peer calls. But then no working network has confirmed it, and no operator has chosen it since.
+  // this peer calls. But then no working network has confirmed it, no operator has chosen it since, and it lacks more
+  // voters than can be old disks.
   return continues(theirs, own_) &&
-         (has_accepted_last_mark(theirs) || is_in_this_run(other.chosen_ms_ago()) || works_with(PeerId{other.peer()}) ||
-          (heard.is_confirmed && knows(PeerId{other.peer()})) || (heard.was_asked && (heard.is_confirmed || is_empty)));
+         (is_awaited_by(other) || has_accepted_last_mark(theirs) || is_in_this_run(other.chosen_ms_ago()) ||
+          works_with(PeerId{other.peer()}) || (heard.is_confirmed && knows(PeerId{other.peer()})) ||
+          (heard.was_asked && (heard.is_confirmed || is_empty)));
 }
 
 void Lineage::hear(const Heard& heard) {

@@ -107,6 +107,7 @@ class Lineage final : public transport::LineageCheck {
   bool has_nobody_to_ask() const;
   // Whether what another peer says has happened so long ago lies within this run. Zero stands for never.
   bool is_in_this_run(uint64_t ms_ago) const;
+  bool is_awaited_by(const wire::LineageStatement& other) const;
   bool should_follow(const wire::LineageStatement& other, const Heard& heard) const;
   // The last time at which this lineage is known to have been upheld.
   std::optional<Time> upheld_at() const;
@@ -132,6 +133,9 @@ class Lineage final : public transport::LineageCheck {
   std::optional<Time> upheld_at_;
   // When this very lineage was last upheld here by a recovery.
   std::optional<Time> chosen_at_;
+  // The anchor's voters that the last survey lacked, if they are few enough to be old disks, and when it began.
+  std::vector<uint64_t> awaited_voters_;
+  std::optional<Time> awaited_at_;
   // By their digests, the lineages of others that were lately said to be upheld, and when they were.
   std::map<uint32_t, Time> others_upheld_at_;
   std::map<PeerId, Relative> relatives_;

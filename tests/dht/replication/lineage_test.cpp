@@ -469,27 +469,33 @@ TEST_P(LatecomerAhead, ReadsTheOldDisksInARecovery) {
   network.expect_nothing_lost();
 }
 
-TEST(Lineages, AnOldDiskThatKnowsNoneOfThePresentPeersNeedsARecovery) {
+// So many founders return on their first disks, beside so many later peers. The other founders have died.
+class OldDisksAmongStrangers : public ::testing::TestWithParam<std::pair<ptrdiff_t, size_t>> {};
+INSTANTIATE_TEST_SUITE_P(Peers, OldDisksAmongStrangers,
+                         ::testing::Values(std::pair(1, 4), std::pair(1, 3), std::pair(2, 2), std::pair(2, 5)));
+
+TEST_P(OldDisksAmongStrangers, ComeThroughARestartOfAll) {
+  const auto [old_count, later_count] = GetParam();
   TestNetwork network(4);
   network.put_many(50);
   const Peers founders = network.live();
-  const MemoryStore::Contents backup = founders[0]->disk;
+  const Peers old(founders.begin(), founders.begin() + old_count);
+  std::vector<MemoryStore::Contents> backups;
+  std::ranges::transform(old, std::back_inserter(backups), &TestPeer::disk);
   restart_all(network);
-  const Peers latecomers = add_peers(network, 4);
-  for (TestPeer* founder : {founders[1], founders[2], founders[3]}) {
+  const Peers latecomers = add_peers(network, later_count);
+  for (TestPeer* founder : Peers(founders.begin() + old_count, founders.end())) {
     network.world.run_for(60s);
     founder->kill();
   }
   network.world.run_for(120s);
   stop(network.live());
-  founders[0]->disk = backup;
-  founders[0]->start();
+  for (size_t i = 0; i < old.size(); ++i) {
+    old[i]->disk = backups[i];
+  }
+  start(old);
   start(latecomers);
-  const bool is_saved = network.put(*latecomers[0], Lineage::kAnchor, "without the operator", 120s);
-  // An expected failure: see journal/bugs/old-disk-among-strangers.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_saved), "is_saved");
-
-  ASSERT_EQ(network.world.run(latecomers[0]->dht().force_recovery()).failure, std::nullopt);
+  ASSERT_TRUE(network.put(*latecomers[0], Lineage::kAnchor, "without the operator", 120s));
   network.settle(120s);
   network.expect_nothing_lost();
 }
