@@ -288,6 +288,10 @@ Admission& Dht::admission() { return parts_->admission; }
 
 void Dht::add_write_guard(WriteGuard guard) { parts_->replicator.add_write_guard(std::move(guard)); }
 
+void Dht::add_foreground_write_guard(WriteGuard guard) {
+  parts_->replicator.add_foreground_write_guard(std::move(guard));
+}
+
 std::optional<Epoch> Dht::leads(Key key) const {
   const Replica* replica = parts_->replicas.containing(key);
   return replica != nullptr && replica->leads() ? std::optional(replica->config().epoch) : std::nullopt;

@@ -198,6 +198,8 @@ class Dht {
   // A range has one first holder in each epoch, and all its writes pass through that peer. Its store holds every
   // write that is, or ever will be, acknowledged in an earlier epoch. It may have been replaced without knowing.
   void add_write_guard(WriteGuard guard);
+  // Runs after those, and not for `background` writes, whose writers acknowledge nothing to a client.
+  void add_foreground_write_guard(WriteGuard guard);
   // The epoch in which this peer is the key's first holder, if it is.
   std::optional<Epoch> leads(Key key) const;
   std::optional<Holding> holding(Key key) const;

@@ -5,6 +5,7 @@
 
 #include "index/postings/auditor.h"
 #include "index/postings/lookup_service.h"
+#include "index/postings/overruled_publishes.h"
 #include "index/postings/posting_writer.h"
 #include "index/upkeep/census.h"
 #include "index/upkeep/handovers.h"
@@ -38,7 +39,9 @@ struct Index::Parts {
 };
 
 Index::Index(Runtime& runtime, transport::Rpc& rpc, dht::Dht& dht, storage::DiskStore& store, IndexOptions options)
-    : parts_(std::make_unique<Parts>(runtime, rpc, dht, store, options)) {}
+    : parts_(std::make_unique<Parts>(runtime, rpc, dht, store, options)) {
+  refuse_overruled_publishes(dht, store);
+}
 
 Index::~Index() = default;
 

@@ -28,7 +28,7 @@ struct FoundPosting {
 
 class Index {
  public:
-  // Registers its write guard (for 'p' entries only), read services and gossip topic. `store` is the one under `dht`.
+  // Registers its write guards (for 'p' entries only), read services and gossip topic. `store` is the one under `dht`.
   Index(Runtime& runtime, transport::Rpc& rpc, dht::Dht& dht, storage::DiskStore& store, IndexOptions options = {});
   ~Index();
 
@@ -38,7 +38,8 @@ class Index {
   Lender<Vocabulary>::Loan lend_vocabulary() const;
 
   // Saves one posting for each value, with its index as the ordinal. True once all are saved. False if the deadline
-  // passed, and then any of them may still take effect. `only_in_epoch` is ignored.
+  // passed or a word finds the publish overruled, and then any of them may still take effect. `only_in_epoch` is
+  // ignored.
   Task<bool> save(dht::Key image, dht::Version version, const std::vector<storage::PostingValue>& values,
                   const Filing& filing, dht::WriteOptions options);
   // Like `save`, but writes the postings' tombstones.

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <set>
 
+#include "dht/directory/directory.h"
+#include "dht/era.h"
 #include "index/postings/lookups.h"
 
 namespace mosaic::index {
@@ -110,8 +112,10 @@ Task<> IndexNetwork::publishing(size_t via, dht::Key image, std::vector<vision::
     values.push_back({code, {}});
   }
   IndexPeer& at = peer(via);
-  const bool saved =
-      co_await at.index.save(image, kPublished, values, {}, {.deadline = at.runtime.clock.now() + kWritePatience});
+  // Words refuse a publish whose version is from before a recovery.
+  const dht::Era era = dht::era_of(at.dht.directory().route(image).value_or(dht::Route{}).epoch);
+  const bool saved = co_await at.index.save(image, std::max(kPublished, dht::dawn_of(era)), values, {},
+                                            {.deadline = at.runtime.clock.now() + kWritePatience});
   EXPECT_TRUE(saved);
   if (saved) {
     images[image] = std::move(codes);

@@ -24,6 +24,15 @@ Haste haste_of(const wire::WriteRequest& request) {
   return request.crowded() ? Haste::crowded : Haste::prompt;
 }
 
+std::optional<std::string> first_reason_against(const Entry& entry, const std::vector<WriteGuard>& guards) {
+  for (const WriteGuard& guard : guards) {
+    if (std::optional<std::string> reason = guard(entry)) {
+      return reason;
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 void Replicator::Round::finish(bool saved) {
@@ -47,9 +56,10 @@ Replicator::Replicator(Context& context, Replicas& replicas, Probes& probes, Det
       flush_timer_(context.clock()) {
   transport::Rpc& rpc = context_.rpc;
   for (const transport::Method write : {method::kWrite, method::kBackgroundWrite}) {
-    rpc.answer<wire::WriteRequest>(write, tasks_, [this](transport::Contact /*from*/, wire::WriteRequest request) {
-      return take_write(std::move(request));
-    });
+    rpc.answer<wire::WriteRequest>(write, tasks_,
+                                   [this, write](transport::Contact /*from*/, wire::WriteRequest request) {
+                                     return take_write(std::move(request), write.id == method::kBackgroundWrite.id);
+                                   });
   }
   rpc.answer<wire::Forward>(method::kForward, tasks_, [this](transport::Contact /*from*/, wire::Forward forward) {
     return take_forward(std::move(forward));
@@ -61,7 +71,7 @@ Version Replicator::next_version(const Replica& replica) {
   return Version{(uint64_t{replica.config().epoch} << kTicketBits) | (tickets_ += 2)};
 }
 
-std::map<Key, Batch> Replicator::admit(const Batch& batch, const wire::WriteRequest::Part& part,
+std::map<Key, Batch> Replicator::admit(const Batch& batch, const wire::WriteRequest::Part& part, bool background,
                                        wire::WriteReply::Outcome& outcome, size_t& reason_bytes) {
   const Epoch only_in_epoch = part.only_in_epoch();
   outcome.set_status(wire::WriteReply::SAVED);
@@ -77,8 +87,11 @@ std::map<Key, Batch> Replicator::admit(const Batch& batch, const wire::WriteRequ
     }
     const bool leads = replica != nullptr && replica->leads() && replica->config().epoch >= only_in_epoch;
     std::optional<std::string> reason;
-    for (auto guard = guards_.begin(); leads && !part.past_guards() && !reason && guard != guards_.end(); ++guard) {
-      reason = (*guard)(entry);
+    if (leads && !part.past_guards()) {
+      reason = first_reason_against(entry, guards_);
+      if (!reason && !background) {
+        reason = first_reason_against(entry, foreground_guards_);
+      }
     }
     // A guard's read may have met damage, and its reason is then no truer than the copy.
     if (reason && replica->leads() && reason_bytes < kExplanationBytes) {
@@ -102,7 +115,7 @@ std::map<Key, Batch> Replicator::admit(const Batch& batch, const wire::WriteRequ
   return by_range;
 }
 
-Task<wire::WriteReply> Replicator::take_write(wire::WriteRequest request) {
+Task<wire::WriteReply> Replicator::take_write(wire::WriteRequest request, bool background) {
   struct Saving {
     wire::WriteReply::Outcome* outcome;
     Batch entries;
@@ -114,7 +127,7 @@ Task<wire::WriteReply> Replicator::take_write(wire::WriteRequest request) {
   for (wire::WriteRequest::Part& part : *request.mutable_parts()) {
     wire::WriteReply::Outcome* outcome = reply.add_outcomes();
     if (const std::optional<Batch> batch = Batch::parse(std::move(*part.mutable_entries()))) {
-      for (auto& [first, entries] : admit(*batch, part, *outcome, reason_bytes)) {
+      for (auto& [first, entries] : admit(*batch, part, background, *outcome, reason_bytes)) {
         if (part.wants_version()) {
           outcome->set_version(static_cast<uint64_t>(next_version(*replicas_.containing(first))));
           continue;

@@ -22,6 +22,7 @@ class Replicator {
 
   // See the methods of Dht with these names.
   void add_write_guard(WriteGuard guard) { guards_.push_back(std::move(guard)); }
+  void add_foreground_write_guard(WriteGuard guard) { foreground_guards_.push_back(std::move(guard)); }
   Version next_version(const Replica& replica);
   Future<bool> write_as_first_holder(Replica& replica, const Batch& batch, Haste haste = Haste::prompt);
 
@@ -47,10 +48,10 @@ class Replicator {
     size_t bytes = 0;
   };
 
-  Task<wire::WriteReply> take_write(wire::WriteRequest request);
+  Task<wire::WriteReply> take_write(wire::WriteRequest request, bool background);
   // Sorts the entries that this peer may store by range, and explains the rest in `outcome`. `reason_bytes` counts
   // the reply's reasons. Once it has no room for more, a refused key is only called unsaved, and comes again.
-  std::map<Key, Batch> admit(const Batch& batch, const wire::WriteRequest::Part& part,
+  std::map<Key, Batch> admit(const Batch& batch, const wire::WriteRequest::Part& part, bool background,
                              wire::WriteReply::Outcome& outcome, size_t& reason_bytes);
   Task<wire::ForwardReply> take_forward(wire::Forward forward);
   bool apply(Replica& replica, const Batch& batch);
@@ -66,6 +67,7 @@ class Replicator {
   Detours& detours_;
   HolderRoom holder_room_{context_};
   std::vector<WriteGuard> guards_;
+  std::vector<WriteGuard> foreground_guards_;
   uint64_t tickets_ = 0;
 
   Rounds gathering_;

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "dht/replication/retry_pause.h"
+#include "index/postings/overruled_publishes.h"
 #include "index/vocabulary/loops.h"
 
 namespace mosaic::index {
@@ -34,7 +35,8 @@ Task<bool> PostingWriter::write(std::vector<RoutedPosting> postings, dht::WriteO
       routed.posting.add_to(batch, routed.word);
     }
     dht::WriteResult result = co_await dht_.write(std::move(batch), options);
-    if (result.status != dht::WriteResult::Status::saved) {
+    if (result.status != dht::WriteResult::Status::saved ||
+        std::ranges::count(result.refusals, kOverruled, &dht::Refusal::reason) > 0) {
       co_return false;
     }
     // The few that were refused should not wait a second time.

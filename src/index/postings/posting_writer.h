@@ -23,7 +23,7 @@ class PostingWriter {
   PostingWriter(Runtime& runtime, dht::Dht& dht, SharedVocabulary& vocabulary)
       : runtime_(runtime), dht_(dht), vocabulary_(vocabulary) {}
 
-  // True once all are saved, false if the deadline passed.
+  // True once all are saved, false if the deadline passed or a word has refused them as kOverruled.
   Task<bool> write(std::vector<RoutedPosting> postings, dht::WriteOptions options);
   // Saves tombstones, whose codes are not known, at every word that now takes postings of the plan's word.
   Task<bool> spread(std::vector<storage::Posting> tombstones, Plan plan, dht::WriteOptions options);

@@ -465,7 +465,8 @@ TEST_P(AfterRecovery, TheRepairIsNotRepeatedAfterARestart) {
   world.run_for(kRepairTime);
   // A repair would erase this posting, which has no record.
   ASSERT_TRUE(world.run(node().index().save(doomed.last(), dht::just_after(dht::Version::none),
-                                            std::vector<storage::PostingValue>(1), {}, {.deadline = soon()})));
+                                            std::vector<storage::PostingValue>(1), {},
+                                            {.deadline = soon(), .background = true})));
   for (const size_t peer : survivors) {
     network.crash(peer);
     network.start(peer);
