@@ -12,6 +12,8 @@ namespace {
 
 class RebuiltWords : public testing::TestWithParam<bool> {
  protected:
+  explicit RebuiltWords(size_t peers = 8) : network(1, peers, {.frozen = true, .handover_postings_per_second = 100}) {}
+
   Plan some_split() { return Plan::split(kFirstWord, vision::Centres(random_codes(3, random)), Cause::length, 0); }
 
   void mend(bool is_mending) {
@@ -21,7 +23,7 @@ class RebuiltWords : public testing::TestWithParam<bool> {
   }
 
   size_t stranger_to_first_word(size_t from = 0) {
-    while (network.peer(from).dht.is_current(kFirstWord)) {
+    while (std::ranges::count(network.running(), from) == 0 || network.peer(from).dht.is_current(kFirstWord)) {
       ++from;
     }
     return from;
@@ -75,7 +77,7 @@ class RebuiltWords : public testing::TestWithParam<bool> {
     return (one.fingerprint() < other.fingerprint()) == GetParam() ? std::pair(one, other) : std::pair(other, one);
   }
 
-  IndexNetwork network{1, 8, {.frozen = true, .handover_postings_per_second = 100}};
+  IndexNetwork network;
   Random& random = network.world.random();
 };
 
@@ -140,6 +142,47 @@ TEST_P(RebuiltWords, BothPlansOfOneThatRetiredTwiceLeadToTheirPostings) {
   }
   network.world.run_for(2min);
   EXPECT_EQ(postings_stored(), 0);
+}
+
+TEST_P(RebuiltWords, AnAuditCountsTheCopiesUnderEitherPlan) {
+  const auto [ours, theirs] = two_splits();
+  network.publish(random_codes(200, random), 20);
+  network.begin_proposal(0, {ours});
+  network.settle();
+  retire_elsewhere(theirs);
+  network.settle();
+  IndexPeer& peer = network.peer(0);
+  for (const auto& [image, codes] : network.images) {
+    const auto audit = network.world.run(peer.index.audit(image, codes, {}, peer.runtime.clock.now() + 10s));
+    EXPECT_EQ(audit.value().min_copies, 4);
+  }
+}
+
+class RecoveredWords : public RebuiltWords {
+ protected:
+  RecoveredWords() : RebuiltWords(24) {}
+};
+
+TEST_F(RecoveredWords, AHandoverGoesOnIfTheWordRetiresElsewhereByTheSamePlan) {
+  // Only a real recovery starts an era.
+  const size_t survivor = stranger_to_first_word();
+  for (const size_t peer : network.running()) {
+    if (network.peer(peer).dht.is_current(kFirstWord)) {
+      network.cut_power(peer);
+    }
+  }
+  network.world.run_for(15s);
+  ASSERT_EQ(network.world.run(network.peer(survivor).dht.force_recovery()).failure, std::nullopt);
+  network.world.run_for(1min);
+  network.publish(random_codes(4000, random), 250);
+  const Plan plan = some_split();
+  network.begin_proposal(survivor, {plan});
+  network.world.run_for(1s);
+  retire_elsewhere(plan);
+  network.world.run_for(2min);
+  network.settle();
+  network.expect_found(survivor, 5);
+  network.expect_stored_exactly();
 }
 
 TEST_P(RebuiltWords, AHandoverGoesOnIfTheWordRetiresElsewhereByAnotherPlan) {

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "dht/directory/directory.h"
+
 namespace mosaic::simulator {
 namespace {
 
@@ -130,6 +132,20 @@ void Simulation::require_full_recovery() {
     require_complete("a search", users.search(any_running_peer(), image));
     require_complete("a search for a copy", users.search_for_copy(any_running_peer(), image));
     require_complete("a lookup", users.look_up(any_running_peer(), image));
+  }
+  if (cluster.running().front()->node->dht().directory().routes().knows_later_era()) {
+    require_whole_audits();
+  }
+}
+
+void Simulation::require_whole_audits() {
+  Peer& peer = any_running_peer();
+  for (const Image& image : images) {
+    const auto audit = world.run(peer.node->audit(image.picture.id, peer.host.clock().now() + kWriteTime));
+    if (audit && audit->min_copies < dht::kMinCopies) {
+      checker.report("recovery",
+                     fmt::format("an audit of {} counts {} copies", image.picture.id.text(), audit->min_copies));
+    }
   }
 }
 

@@ -41,6 +41,7 @@ class Simulation {
   void watch_epochs();
   void watch_epochs_by(Time when);
   void require_current_catalogue(size_t publisher);
+  void require_whole_audits();
   void require_complete(std::string_view what, Future<Answer> answer);
 
   Time next_watch_;

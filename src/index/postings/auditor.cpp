@@ -25,7 +25,7 @@ constexpr size_t kWordsAtOnce = 32;
 constexpr size_t kMostRoundTrips = 16;
 
 using Answers = std::vector<std::pair<dht::PeerInfo, wire::AuditAnswer>>;
-using Ordinals = std::vector<uint32_t>;
+using Ordinals = std::set<uint32_t>;
 
 // The best found for one posting. During a handover it may be in the word, in the successor or in both.
 struct Found {
@@ -149,8 +149,13 @@ Task<std::optional<Audit>> Auditor::audit(dht::Key image, std::vector<vision::Co
   }
   std::vector<Found> found(codes.size());
   std::map<Word, Ordinals> open;
+  const auto seek_under = [&](Word from, uint32_t ordinal) {
+    for (const Word word : vocabulary_.words_of_posting(codes[ordinal], image, from)) {
+      open[word].insert(ordinal);
+    }
+  };
   for (uint32_t ordinal = 0; ordinal < codes.size(); ++ordinal) {
-    open[vocabulary_.word_for(codes[ordinal], image, filing.word_of(ordinal))].push_back(ordinal);
+    seek_under(filing.word_of(ordinal), ordinal);
   }
   Inquiry inquiry(clock_, dht_.reads(), image, deadline);
   while (!open.empty()) {
@@ -167,8 +172,7 @@ Task<std::optional<Audit>> Auditor::audit(dht::Key image, std::vector<vision::Co
         found[ordinal].copies = std::max(found[ordinal].copies, machines.size());
         found[ordinal].machines = std::max(found[ordinal].machines, std::set(machines.begin(), machines.end()).size());
         if (audit.ending) {
-          const Word successor = audit.ending->plan.successor_for(codes[ordinal], image);
-          open[vocabulary_.word_for(codes[ordinal], image, successor)].push_back(ordinal);
+          seek_under(audit.ending->plan.successor_for(codes[ordinal], image), ordinal);
         }
       }
     }

@@ -7,6 +7,9 @@
 #include <utility>
 
 #include "dht/directory/directory.h"
+#include "dht/era.h"
+#include "index/index.pb.h"
+#include "index/services.h"
 
 namespace mosaic::index {
 namespace {
@@ -25,6 +28,7 @@ constexpr Duration kPacingSlack = 3ms;
 constexpr Duration kCheckpointPeriod = 1s;
 constexpr Duration kReminderPeriod = 30s;
 constexpr Duration kReminderTime = 10s;
+constexpr Duration kAskTime = 2s;
 constexpr Duration kMendingPoll = 500ms;
 
 }  // namespace
@@ -240,16 +244,41 @@ Task<> Handovers::remind(Plan plan) {
   co_await writer_.propose({std::move(plan)}, runtime_.clock.now() + kReminderTime);
 }
 
+bool Handovers::may_have_retired_apart(Word word) const {
+  return dht::era_of(dht_.holding(word).value_or(dht::Holding()).epoch) > 0;
+}
+
+Task<> Handovers::follow_other_holders(Plan plan) {
+  const std::vector<dht::HolderAnswer> replies =
+      co_await dht_.reads().read_all(kAuditService, plan.word(), "", runtime_.clock.now() + kAskTime);
+  const std::string retired = Ending{plan, Phase::retired}.bytes();
+  const auto has_retired_it = [&retired](const dht::HolderAnswer& reply) {
+    const auto& [holder, bytes] = reply;
+    wire::AuditAnswer answer;
+    return bytes && answer.ParseFromString(*bytes) && answer.ending() == retired;
+  };
+  if (std::ranges::any_of(replies, has_retired_it)) {
+    delete_list(std::move(plan));
+  }
+}
+
+void Handovers::delete_list(Plan plan) {
+  // If the disk refuses, the next review tries again.
+  std::ignore = store_.apply(Ending{std::move(plan), Phase::retired}.as_entry());
+}
+
 void Handovers::review() {
   const bool reminds = runtime_.clock.now() >= next_reminder_;
   next_reminder_ = reminds ? runtime_.clock.now() + kReminderPeriod : next_reminder_;
   for (const Word word : ending_words(store_)) {
     std::optional<Ending> ending = stored_ending(store_, word);
-    if (ending && vocabulary_.known().knows(ending->plan)) {
-      // If the disk refuses, the next review tries again.
-      std::ignore = store_.apply(Ending{std::move(ending->plan), Phase::retired}.as_entry());
+    const bool is_known = ending && vocabulary_.known().knows(ending->plan);
+    if (is_known && !may_have_retired_apart(word)) {
+      delete_list(std::move(ending->plan));
     } else if (ending && dht_.leads(word)) {
       begin(std::move(ending->plan));
+    } else if (is_known) {
+      scope_.spawn(follow_other_holders(std::move(ending->plan)));
     } else if (ending && reminds) {
       scope_.spawn(remind(std::move(ending->plan)));
     }

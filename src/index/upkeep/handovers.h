@@ -53,6 +53,11 @@ class Handovers {
   // Offers a plan to the first holder again. That lacks it if the proposal reached only some holders, or if `recover`
   // has rebuilt the word, and then this brings what lies at the successors back within reach.
   Task<> remind(Plan plan);
+  // Holders that a recovery overruled may have carried out the same plan, with a list that lacks what this one has
+  // taken since. So in a rebuilt range only its own holders can say that the list has been copied.
+  bool may_have_retired_apart(Word word) const;
+  Task<> follow_other_holders(Plan plan);
+  void delete_list(Plan plan);
   Task<bool> hand_over(Ending& ending);
   Future<bool> record(const Ending& ending);
   // In order of id.

@@ -106,6 +106,14 @@ std::vector<Word> Vocabulary::words_by_every_plan(const vision::Code& code, std:
   return meets_rival ? live : std::vector<Word>();
 }
 
+std::vector<Word> Vocabulary::words_of_posting(const vision::Code& code, dht::Key image, Word from) const {
+  std::vector<Word> words = words_by_every_plan(code, image, from);
+  if (words.empty()) {
+    words.push_back(word_for(code, image, from));
+  }
+  return words;
+}
+
 Word Vocabulary::word_for(const vision::Code& code, dht::Key image, Word from) const {
   for (LoopWatch way(from); !way.is_lost();) {
     const Plan* plan = retirement_of(from);

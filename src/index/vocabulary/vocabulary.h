@@ -53,6 +53,8 @@ class Vocabulary {
   // Nothing unless the code's way from `from` passes a word that has rivals. Otherwise every word to which any plan
   // leads it: for a posting of that image, or without one for all images.
   std::vector<Word> words_by_every_plan(const vision::Code& code, std::optional<dht::Key> image, Word from) const;
+  // Where a posting may lie. That is one word, unless its way passes rival plans.
+  std::vector<Word> words_of_posting(const vision::Code& code, dht::Key image, Word from) const;
   Quantized quantize(const vision::Code& code) const;
   // Like `quantize` for a code that belongs under `from`, but without its border.
   Quantized follow(const vision::Code& code, Word from) const;
