@@ -1,4 +1,4 @@
-# The successors of a handover that a recovery gave up keep their postings (open; it costs room)
+# The successors of a handover that a recovery gave up keep their postings (now only while their images live)
 
 **Found by** the promise check: `run --partitions --wide --peers 16 --rate 20 --seed 380105 --faults recover_beside_live_holders`. No answer was wrong. But 120 s after
 every image had been removed, four peers still stored 42 postings each.
@@ -16,7 +16,13 @@ lookup, removal or sweep reaches what was copied there. The test below shows tha
 **Why they are not simply erased.** A successor of a merge is a live word. A stripe's plan can be proposed again with the same successors, and tombstones there would then kill
 the real postings. And a successor's holder cannot tell an abandoned handover from one that is still running, or from a retirement that it has yet to hear of.
 
-**Left to try.** Step 12 of the repair already gathers every plan. A list that no plan leads to could be handed over to its postings' own words, but dead postings would go
-along. So it needs a question to each image's record, as step 15 has, from records in any range.
+**Fix.** The lists ask the records, by [spot checks](../../docs/formats/repair.md#spot-checks). That needs no knowledge of how a posting went astray, so it also covers what an overruled side wrote.
+A list that is all dead goes at its first check. A lone stray among a full-size peer's two million postings takes about two months, by arithmetic.
 
-**Test.** `AbandonedSuccessors.WouldGiveBackTheirRoom` has the expected failure. The promise check excuses nothing.
+| option | why not |
+| --- | --- |
+| Sweep every list after each recovery | 120 billion questions at full size, and the images are mostly removed later |
+| Sweep the lists to which no plan leads | It misses the successor of a merge, which is live, and postings of another filing |
+| Save a live image's posting again at a higher version, then erase the stray below that | A later repair sends the body's old version. If the same plan then runs again, the tombstone kills it. Room is not worth that |
+
+**What remains.** The copies stay while their images live. `AbandonedSuccessors.WouldGiveBackTheirRoom` keeps that as its expected failure, and requires that they go with the images.

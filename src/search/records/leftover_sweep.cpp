@@ -17,24 +17,25 @@ constexpr Duration kPauseBetweenTurns = 4ms;
 
 }  // namespace
 
-std::set<dht::Key> WordSweep::read_on(dht::Version below) {
+std::set<dht::Key> WordSweep::read_on(dht::Version below, size_t most_images) {
   std::set<dht::Key> images;
   kept_.clear();
   size_t seen = 0;
-  store_.scan(word_, storage::PostingName(std::exchange(next_, std::nullopt).value()).view(), word_,
-              [&](const dht::Entry& entry) {
-                const std::optional<storage::Posting> posting = storage::Posting::parse(entry);
-                if (!posting || !images_.contains(posting->id.image)) {
-                  return false;
-                }
-                if (seen++ == kPostingsPerTurn) {
-                  next_ = posting->id;
-                } else if (posting->value && posting->version < below) {
-                  kept_.push_back(*posting);
-                  images.insert(posting->id.image);
-                }
-                return !next_;
-              });
+  store_.scan(
+      word_, storage::PostingName(std::exchange(next_, std::nullopt).value()).view(), word_,
+      [&](const dht::Entry& entry) {
+        const std::optional<storage::Posting> posting = storage::Posting::parse(entry);
+        if (!posting || !images_.contains(posting->id.image)) {
+          return false;
+        }
+        if (seen++ == kPostingsPerTurn || (images.size() == most_images && !images.contains(posting->id.image))) {
+          next_ = posting->id;
+        } else if (posting->value && posting->version < below) {
+          kept_.push_back(*posting);
+          images.insert(posting->id.image);
+        }
+        return !next_;
+      });
   return images;
 }
 
@@ -53,6 +54,21 @@ Task<bool> WordSweep::erase(DeadBelow dead_below) {
   co_await when_all(clock_, std::move(erasures));
   co_await Sleep(clock_, kPauseBetweenTurns);
   co_return !dead.empty();
+}
+
+Task<std::map<dht::Key, dht::Version>> ask_dead_below(dht::Reads* reads, dht::ServiceId service,
+                                                      std::set<dht::Key> images, Time deadline) {
+  std::map<dht::Key, dht::Version> dead;
+  dht::ReadSession session(*reads, deadline, [&dead](uint64_t image, std::optional<std::string_view> answer) {
+    if (answer && answer->size() == sizeof(dht::Version)) {
+      dead[dht::Key{image}] = ByteReader(*answer).read<dht::Version>();
+    }
+  });
+  for (const dht::Key image : images) {
+    session.add(service, image, {}, static_cast<uint64_t>(image));
+  }
+  co_await session.finish();
+  co_return dead;
 }
 
 Task<> sweep_leftovers(Clock* clock, dht::Dht* dht, storage::DiskStore* store, index::Index* index) {

@@ -2,11 +2,13 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <set>
 #include <vector>
 
 #include "dht/dht.h"
+#include "dht/reads/reads.h"
 #include "index/index.h"
 
 namespace mosaic::search {
@@ -23,8 +25,9 @@ class WordSweep {
       : clock_(clock), store_(store), index_(index), word_(word), images_(images), next_({images.first, 0}) {}
 
   bool has_ended() const { return !next_; }
+  void skip_to(dht::Key image) { next_ = {image, 0}; }
   // Reads the next few, and keeps those below the version. Returns their images.
-  std::set<dht::Key> read_on(dht::Version below);
+  std::set<dht::Key> read_on(dht::Version below, size_t most_images = SIZE_MAX);
   // Erases the dead among those at every holder. False if there are none.
   Task<bool> erase(DeadBelow dead_below);
 
@@ -37,6 +40,10 @@ class WordSweep {
   std::optional<storage::PostingId> next_;
   std::vector<storage::Posting> kept_;
 };
+
+// Asks a holder of each image's record. Leaves out the images for which none gave a version.
+Task<std::map<dht::Key, dht::Version>> ask_dead_below(dht::Reads* reads, dht::ServiceId service,
+                                                      std::set<dht::Key> images, Time deadline);
 
 // A disk that is older than postings' tombstones last has postings that nothing contradicts any more. In the smallest
 // network every peer has every record. So once after a start, it erases the postings whose image has been cleaned up.

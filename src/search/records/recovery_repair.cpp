@@ -83,7 +83,8 @@ RecoveryRepair::RecoveryRepair(Runtime& runtime, dht::Dht& dht, storage::DiskSto
       index_(index),
       marks_(marks),
       steps_(runtime.clock, dht, store, index, catalogues, absorber, marks),
-      jobs_(runtime.clock, dht, store, index, steps_) {
+      jobs_(runtime.clock, dht, store, index, steps_),
+      spot_checks_(runtime, dht, store, index, steps_, marks) {
   index.set_mending([&marks](index::Word word) { return marks.lacks(RepairStep::postings, word); });
   dht.reads().withhold(kRecordService, [this](dht::Key key) { return must_withhold_records(key); });
   dht.directory().on_later_era([this] { start(); });
@@ -128,6 +129,7 @@ bool RecoveryRepair::must_withhold_records(dht::Key key) {
 void RecoveryRepair::start() {
   if (tasks_.size() == 0) {
     tasks_.spawn(watch_ranges());
+    tasks_.spawn(spot_checks_.keep_checking());
   }
 }
 

@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "search/records/repair_jobs.h"
+#include "search/records/spot_checks.h"
 
 namespace mosaic::search {
 
@@ -51,6 +52,7 @@ class RecoveryRepair {
   RepairMarks& marks_;
   RepairSteps steps_;
   RepairJobs jobs_;
+  SpotChecks spot_checks_;
   // Those that are being followed, or whose marks this run has saved.
   std::set<CourseId> begun_;
   // The ids of rebuilds.

@@ -74,7 +74,7 @@ std::vector<index::WantedPosting> RepairSteps::wanted_postings(ImageId id) const
   const dht::Version version = stored->version_of_postings(marks_.rebuild_at(id.key).value_or(Rebuild()).era);
   std::vector<index::WantedPosting> wanted;
   for (uint16_t ordinal = 0; const storage::PostingValue& value : postings_of(stored->body)) {
-    for (const index::Word word : index_.words_of_posting(value.code, id.key, filing->word_of(ordinal))) {
+    for (const index::Word word : index_.vocabulary().words_of_posting(value.code, id.key, filing->word_of(ordinal))) {
       wanted.push_back({{{id.key, ordinal}, version, value}, stored->version, word});
     }
     ++ordinal;
@@ -212,21 +212,13 @@ Task<bool> RepairSteps::save_postings(dht::Key led, RepairLoad load) {
 
 Task<bool> RepairSteps::erase_leftovers(std::vector<index::Word> words, Rebuild rebuild) {
   for (const index::Word word : words) {
+    ++counters_.lists_swept;
     for (WordSweep sweep(clock_, store_, index_, word, rebuild.range); !sweep.has_ended();) {
       std::set<dht::Key> unknown = sweep.read_on(dht::dawn_of(rebuild.era));
       std::map<dht::Key, dht::Version> dead;
       while (!unknown.empty() && dht_.leads(word)) {
-        dht::ReadSession session(dht_.reads(), clock_.now() + kReadTime,
-                                 [&](uint64_t image, std::optional<std::string_view> answer) {
-                                   if (answer && answer->size() == sizeof(dht::Version)) {
-                                     dead[dht::Key{image}] = ByteReader(*answer).read<dht::Version>();
-                                     unknown.erase(dht::Key{image});
-                                   }
-                                 });
-        for (const dht::Key image : unknown) {
-          session.add(kDeadBelowService, image, {}, static_cast<uint64_t>(image));
-        }
-        co_await session.finish();
+        dead.merge(co_await ask_dead_below(&dht_.reads(), kDeadBelowService, unknown, clock_.now() + kReadTime));
+        std::erase_if(unknown, [&dead](dht::Key image) { return dead.contains(image); });
         co_await Sleep(clock_, unknown.empty() ? 0s : kPause);
       }
       if (!dht_.leads(word)) {

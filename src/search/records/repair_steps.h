@@ -16,6 +16,7 @@ namespace mosaic::search {
 struct RepairCounters {
   uint64_t postings_checked = 0;
   uint64_t postings_resent = 0;
+  uint64_t lists_swept = 0;
 };
 
 // What one step has to do for some of this peer's keys.
@@ -43,6 +44,8 @@ class RepairSteps {
   std::vector<index::WantedPosting> wanted_postings(ImageId id) const;
   // Waits as long as it must. False if this peer has ceased to lead `led`, around which the load's keys lie.
   Task<bool> take(RepairStep step, Rebuild rebuild, dht::Key led, RepairLoad load);
+  // The version below which the postings of a rebuilt range's key are dead. Nothing if it is too early to say.
+  std::optional<dht::Version> dead_below(dht::Key image) const;
 
   const RepairCounters& counters() const { return counters_; }
 
@@ -54,8 +57,6 @@ class RepairSteps {
   Task<bool> save_postings(dht::Key led, RepairLoad load);
   Task<bool> erase_leftovers(std::vector<index::Word> words, Rebuild rebuild);
 
-  // The version below which the postings of a rebuilt range's key are dead. Nothing if it is too early to say.
-  std::optional<dht::Version> dead_below(dht::Key image) const;
   // Reading may reveal damage, which ends this peer's lead. So ask afterwards.
   bool leads_all(const std::vector<ImageId>& images) const;
   // For parts of records. An ordinary write could follow a new route, to a rebuilt range that lacks the other parts.

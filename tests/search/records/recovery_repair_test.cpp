@@ -169,6 +169,7 @@ class AfterRecovery : public testing::TestWithParam<uint64_t> {
     for (const size_t peer : survivors) {
       sum.postings_checked += network.node(peer).repair_counters().postings_checked;
       sum.postings_resent += network.node(peer).repair_counters().postings_resent;
+      sum.lists_swept += network.node(peer).repair_counters().lists_swept;
     }
     return sum;
   }
@@ -463,16 +464,16 @@ TEST_P(AfterRecovery, TheRepairIsNotRepeatedAfterARestart) {
   const std::vector<uint32_t> numbers = publish(false, false);
   lose_doomed_range();
   world.run_for(kRepairTime);
-  // A repair would erase this posting, which has no record.
-  ASSERT_TRUE(world.run(node().index().save(doomed.last(), dht::just_after(dht::Version::none),
-                                            std::vector<storage::PostingValue>(1), {},
-                                            {.deadline = soon(), .background = true})));
+  ASSERT_GT(repair_counters().postings_checked, 0);
+  ASSERT_GT(repair_counters().lists_swept, 0);
   for (const size_t peer : survivors) {
     network.crash(peer);
     network.start(peer);
   }
   world.run_for(kRepairTime);
-  EXPECT_EQ(network.postings_stored(), 3 * ((kPostingsPerImage * numbers.size()) + 1));
+  EXPECT_EQ(network.postings_stored(), 3 * kPostingsPerImage * numbers.size());
+  EXPECT_EQ(repair_counters().postings_checked, 0);
+  EXPECT_EQ(repair_counters().lists_swept, 0);
 }
 
 TEST_P(AfterRecovery, TheCatalogueIsNotRepairedAgainAfterARestart) {

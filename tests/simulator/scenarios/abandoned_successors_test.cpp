@@ -46,8 +46,32 @@ TEST(AbandonedSuccessors, WouldGiveBackTheirRoom) {
   ASSERT_EQ(simulation.world.run(cluster.members().front()->node->dht().force_recovery()).failure, std::nullopt);
   simulation.run_for(10min);
   ASSERT_FALSE(cluster.members().front()->node->index().vocabulary().knows(plan));
-  // An expected failure: see journal/bugs/abandoned-successors-keep-postings.md.
+  // An expected failure while the images live: see journal/bugs/abandoned-successors-keep-postings.md.
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(postings_under_successors(cluster, plan), 0U), "postings_under_successors");
+
+  const std::vector<Peer*> members = cluster.members();
+  const auto remove_every = [&](size_t stride) {
+    for (size_t i = 0; i < simulation.images.size(); i += stride) {
+      Peer& publisher = **std::ranges::find(members, 0, [](Peer* peer) { return peer->number % Cluster::kPublishers; });
+      ASSERT_EQ(simulation.world.run(simulation.users.remove(publisher, simulation.images[i])), Answer::complete);
+    }
+    simulation.run_for(2min);
+  };
+  const uint64_t abandoned = postings_under_successors(cluster, plan);
+  remove_every(2);
+  EXPECT_LT(postings_under_successors(cluster, plan), abandoned);
+  size_t live = 0;
+  for (const Image& image : simulation.images) {
+    const Time deadline = members.front()->host.clock().now() + 10s;
+    live += simulation.world.run(members.front()->node->get(image.picture.id, {}, deadline))
+                ? image.picture.codes.size()
+                : 0;
+  }
+  EXPECT_GT(live, 0U);
+  EXPECT_EQ(cluster.holders_of(index::kFirstWord).front()->node->store().list_length(index::kFirstWord), live);
+  remove_every(1);
+  EXPECT_EQ(postings_under_successors(cluster, plan), 0U);
+  EXPECT_EQ(simulation.checker.violation(), std::nullopt);
 }
 
 }  // namespace
