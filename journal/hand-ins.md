@@ -51,9 +51,9 @@ The excuse for rival plans was never needed there. It stays, since the two sides
 
 ## What remains
 
-- The sides disagree until they have met and the hand-in has ended. A complete search can miss a crossing publish until an overruled holder hears of the recovery, and an image whose record alone is still set aside. If all those holders die first, that lasts.
-  Nothing can prevent the first, since the old holders acknowledge without asking anybody.
-- Postings stay where the other side put them, if they came after the sweep or lie under the successors of a plan that was given up. They only take room, so after a fork the checker excuses them.
+- The sides disagree until they have met and the hand-in has ended. A complete search can miss a crossing publish until an overruled holder hears of the recovery. If all those holders die first, that lasts.
+  Nothing can prevent that, since the old holders acknowledge without asking anybody. From then on [answers say so](bugs/complete-answers-during-a-rejoin.md).
+- Postings stay where the other side put them, if they came after the sweep or lie under the successors of a plan that was given up. They only take room, until [spot checks](bugs/abandoned-successors-keep-postings.md) find their images gone, so after a fork the checker excuses them.
 - A peer without room to set its copy aside keeps that range `partial` until it has room or is stopped. The holders' logs name it.
 - A peer that is overruled in the middle of `leave` can exit before its hand-in. A start with `--rejoin` takes that up again.
 - A recovery from before rebuild ids overrules as it did then.

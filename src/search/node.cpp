@@ -1,5 +1,6 @@
 #include "search/node.h"
 
+#include "dht/directory/directory.h"
 #include "search/forks/hand_in.h"
 #include "search/notes/note_holder.h"
 #include "search/records/finisher.h"
@@ -23,7 +24,7 @@ struct Node::Parts {
         store(runtime, for_records(options.store)),
         dht(runtime, rpc, store, options.dht),
         index(runtime, rpc, dht, store, options.index),
-        records(dht.reads(), store),
+        records(runtime.clock, dht.reads(), store, [this](dht::Key key) { return repair_marks.awaits_hand_in(key); }),
         repair_marks(dht, store),
         catalogues(runtime.clock, dht, store, repair_marks),
         notes(runtime.clock, dht, store, options.publisher_seed),
@@ -134,9 +135,10 @@ uint64_t Node::images_stored() const { return parts_->store.count_of_kind(layout
 bool Node::has_copies_to_hand_in() const { return parts_->hand_in.is_pending(); }
 
 bool Node::is_mending() const {
-  return std::ranges::any_of(parts_->dht.status().ranges, [this](const dht::RangeStatus& held) {
-    return held.answers_reads && parts_->repair_marks.lacks(RepairStep::leftovers, held.range.first);
-  });
+  return !parts_->dht.directory().peers().owing_records().empty() ||
+         std::ranges::any_of(parts_->dht.status().ranges, [this](const dht::RangeStatus& held) {
+           return held.answers_reads && parts_->repair_marks.lacks(RepairStep::leftovers, held.range.first);
+         });
 }
 
 size_t Node::records_to_tidy() const { return parts_->finisher.backlog(); }

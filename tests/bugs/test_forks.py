@@ -74,7 +74,9 @@ def test_the_side_that_was_shut_out_brings_its_writes_along_with_rejoin(site):
     for peer in shut_out:
         peer.stop()
         peer.start("--rejoin", "--join", invite)
-    assert until(lambda: recovered[0].status()["peers"] == len(peers), 60)
+    assert until(lambda: recovered[0].status()["peers"] == len(peers), 60, 0.01)
+    for asked in shut_out[-1], recovered[0]:
+        assert not asked.tally(saved, near_copy)["missing"]
     settle(peers)
     assert until(lambda: not has_set_aside(peers), 30)
     assert recovered[0].sure_tally(saved, near_copy) == {"found": len(saved)}

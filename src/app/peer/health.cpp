@@ -57,6 +57,14 @@ std::vector<dht::PeerInfo> by_address(std::vector<dht::PeerInfo> peers) {
   return peers;
 }
 
+std::vector<dht::PeerInfo> owing_records(const dht::Directory& directory) {
+  std::vector<dht::PeerInfo> owing;
+  for (const dht::PeerId id : directory.peers().owing_records()) {
+    owing.push_back(directory.peer(id).value());
+  }
+  return by_address(std::move(owing));
+}
+
 std::vector<dht::PeerInfo> silent_peers(const dht::Status& status) {
   std::vector<dht::PeerInfo> silent = status.awaited;
   for (const dht::Trouble& trouble : status.troubles) {
@@ -168,8 +176,12 @@ Health HealthWatch::judge(const dht::Status& status, const dht::CopyCounter::Cou
   }
   if (node_.has_copies_to_hand_in()) {
     health.add(State::degraded,
-               "This peer is handing in what it held in another past. Keep it running: until then, answers may lack "
-               "those publishes and removals.");
+               "This peer is handing in what it held in another past. Keep it running: until then, answers can be "
+               "partial or busy.");
+  } else if (const std::vector<dht::PeerInfo> owing = owing_records(node_.dht().directory()); !owing.empty()) {
+    health.add(State::degraded, fmt::format("{} a hand-in of records from another past. Searches are partial until it "
+                                            "ends. If this lasts, look at the log there.",
+                                            the_peers(owing, "reports", "report")));
   }
   if (health.state != State::unavailable) {
     judge_answers(health);

@@ -55,6 +55,7 @@ class Directory {
   void declare(const Condition& condition) { peers_.declare(condition); }
   void declare_unreachable(bool is_unreachable) { peers_.declare_unreachable(is_unreachable); }
   void declare_mending(bool is_mending) { peers_.declare_mending(is_mending); }
+  void declare_owing_records(bool owes) { peers_.declare_owing_records(owes); }
 
   // These leave out peers that are gone, are only clients or were only seen in a route, and include this one otherwise.
   size_t peer_count() const { return peers_.count(); }

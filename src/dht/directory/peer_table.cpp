@@ -20,12 +20,22 @@ constexpr Duration kOutageMemory = 90s;
 // A peer on a bad line reports healthy ones. Those deny it at once, which none beyond a partition can.
 constexpr Duration kDeniedWithin = 5s;
 
-enum Flag : uint8_t { kGone = 1, kSlow = 2, kFull = 4, kStalled = 8, kLeaving = 16, kUnreachable = 32, kMending = 64 };
+enum Flag : uint8_t {
+  kGone = 1,
+  kSlow = 2,
+  kFull = 4,
+  kStalled = 8,
+  kLeaving = 16,
+  kUnreachable = 32,
+  kMending = 64,
+  kOwesRecords = 128
+};
 
 uint8_t flags_of(const PeerRow& row) {
   const Condition& is = row.condition;
   return (row.gone() ? kGone : 0) | (is.slow ? kSlow : 0) | (is.full ? kFull : 0) | (is.stalled ? kStalled : 0) |
-         (is.leaving ? kLeaving : 0) | (is.unreachable ? kUnreachable : 0) | (is.mending ? kMending : 0);
+         (is.leaving ? kLeaving : 0) | (is.unreachable ? kUnreachable : 0) | (is.mending ? kMending : 0) |
+         (is.owes_records ? kOwesRecords : 0);
 }
 
 // In the order of a fact, which ends with the flags.
@@ -41,7 +51,8 @@ std::optional<PeerRow> parse(std::string_view fact, uint32_t age_seconds) {
   std::apply([&]<typename... Field>(Field&... field) { ((field = reader.read<Field>()), ...); }, fields_of(row));
   const auto has = [flags = reader.read<uint8_t>()](Flag flag) { return (flags & flag) != 0; };
   row.gone_at = has(kGone) ? age_seconds + 1 : 0;
-  row.condition = {has(kSlow), has(kFull), has(kStalled), has(kLeaving), has(kUnreachable), has(kMending)};
+  row.condition = {has(kSlow),        has(kFull),    has(kStalled),    has(kLeaving),
+                   has(kUnreachable), has(kMending), has(kOwesRecords)};
   return reader.ok() && reader.done() ? std::optional(row) : std::nullopt;
 }
 
@@ -122,6 +133,7 @@ void PeerTable::store(const PeerRow& row) {
   if (const PeerRow* old = find(row.info.id); old != nullptr && old->alive()) {
     gossip_.removed(TopicId::peers, place_of(*old), old->fact());
     count_out(old->info);
+    owing_records_.erase(row.info.id);
     if (row.gone() && !row.condition.leaving) {
       // One broken path gets the same peer reported again and again.
       std::erase_if(losses_, [&](const Loss& loss) { return loss.peer == row.info.id; });
@@ -134,6 +146,9 @@ void PeerTable::store(const PeerRow& row) {
   } else if (row.alive()) {
     gossip_.added(TopicId::peers, place_of(row), row.fact());
     count_in(row.info);
+    if (row.condition.owes_records) {
+      owing_records_.insert(row.info.id);
+    }
     if (const PeerRow* old = find(row.info.id); old != nullptr && old->gone()) {
       const Time now = runtime_.clock.now();
       std::erase_if(losses_,
@@ -243,6 +258,7 @@ void PeerTable::declare(Condition condition) {
   change_own_condition([&](Condition& own) {
     condition.unreachable = own.unreachable;
     condition.mending = own.mending;
+    condition.owes_records = own.owes_records;
     own = own.leaving ? own : condition;
   });
 }
@@ -253,6 +269,10 @@ void PeerTable::declare_unreachable(bool is_unreachable) {
 
 void PeerTable::declare_mending(bool is_mending) {
   change_own_condition([=](Condition& own) { own.mending = is_mending; });
+}
+
+void PeerTable::declare_owing_records(bool owes) {
+  change_own_condition([=](Condition& own) { own.owes_records = owes; });
 }
 
 void PeerTable::change_own_condition(const std::function<void(Condition&)>& change) {

@@ -29,6 +29,8 @@ struct Condition {
   bool unreachable : 1 = false;
   // It holds a range that a recovery rebuilt, and that is not whole yet.
   bool mending : 1 = false;
+  // It has records that the network may lack, or speaks for a client that has. Searches are partial meanwhile.
+  bool owes_records : 1 = false;
 
   bool operator==(const Condition&) const = default;
 };
@@ -70,10 +72,11 @@ class PeerTable : public Topic {
   void mention(const PeerInfo& peer);
   void report_gone(const PeerInfo& peer);
   void report_staying();
-  // These spread this peer's condition if it has changed. The first leaves the other two's parts as they are.
+  // These spread this peer's condition if it has changed. The first leaves the others' parts as they are.
   void declare(Condition condition);
   void declare_unreachable(bool is_unreachable);
   void declare_mending(bool is_mending);
+  void declare_owing_records(bool owes);
   void forget_long_gone();
 
   const PeerInfo& self() const { return self_; }
@@ -91,6 +94,7 @@ class PeerTable : public Topic {
   size_t count() const { return alive_; }
   std::vector<PeerInfo> near(Key key, size_t count) const;
   std::vector<PeerInfo> sample(size_t count) const;
+  const std::set<PeerId>& owing_records() const { return owing_records_; }
   size_t machine_count() const { return machines_.size(); }
   size_t region_count() const { return alive_in_region_.size(); }
   // The peers of this machine.
@@ -139,6 +143,7 @@ class PeerTable : public Topic {
   boost::unordered_flat_map<uint32_t, Machine> machines_;
   boost::unordered_flat_map<uint32_t, uint32_t> alive_in_region_;
   Mates mates_;
+  std::set<PeerId> owing_records_;
   OtherRun other_run_;
   std::set<PeerId> disputed_;
   Timer dispute_timer_{runtime_.clock};

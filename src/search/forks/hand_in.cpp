@@ -53,12 +53,11 @@ void HandIn::review() {
   if (!owed.empty() && setting_aside_.size() == 0) {
     setting_aside_.spawn(set_aside_overruled_copies());
   }
+  const bool owes_records = next_file(Kind::records) || (!owed.empty() && !lacks_room_);
   for (const SetAsideFile& file : files_) {
-    if (file.kind == Kind::traces) {
-      owed.insert(file.range);
-    }
+    owed.insert(file.range);
   }
-  notices_.announce(std::move(owed));
+  notices_.announce(std::move(owed), owes_records);
   if (handing_in_records_.size() == 0) {
     handing_in_records_.spawn(hand_in_files(Kind::records));
   }
@@ -70,7 +69,9 @@ void HandIn::review() {
 Task<> HandIn::set_aside_overruled_copies() {
   for (const std::set<dht::Range>& copies = dht_.overruled_copies().all(); !copies.empty();) {
     const dht::Range piece = next_piece_of(store_, *copies.begin());
-    if (co_await set_aside_and_drop(piece)) {
+    lacks_room_ = !co_await set_aside_and_drop(piece);
+    review();
+    if (!lacks_room_) {
       runtime_.log.info(fmt::format("range {}: rebuilt without this peer, whose copy is set aside", piece.text()));
     } else {
       runtime_.log.warn(fmt::format(
@@ -95,9 +96,7 @@ Task<bool> HandIn::set_aside_and_drop(dht::Range piece) {
     files_.insert(*file);
     review();
   }
-  const bool is_dropped = co_await dht_.drop_overruled(piece);
-  review();
-  co_return is_dropped;
+  co_return co_await dht_.drop_overruled(piece);
 }
 
 std::optional<SetAsideFile> HandIn::next_file(Kind kind) const {

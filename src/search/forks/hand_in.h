@@ -38,6 +38,8 @@ class HandIn {
   Traces& traces_;
   HandInNotices& notices_;
   std::set<SetAsideFile> files_;
+  // That can last, so the copy then counts as still away, and only its own range mends.
+  bool lacks_room_ = false;
   Timer review_soon_;
   TaskScope setting_aside_;
   // Traces wait for their range's repair, and records must not wait for that.

@@ -15,6 +15,7 @@ namespace {
 constexpr transport::Method kNotice{60, transport::Priority::control};
 // A holder that is new or has restarted knows no notice for this long.
 constexpr Duration kRenewalInterval = 500ms;
+constexpr Duration kRoutesPoll = 20ms;
 constexpr Duration kTimeout = 2s;
 // Enough for the sender to restart.
 constexpr Duration kLapsesAfter = 30s;
@@ -41,10 +42,11 @@ HandInNotices::HandInNotices(Clock& clock, Log& log, transport::Rpc& rpc, dht::D
 }
 
 bool HandInNotices::is_awaited(dht::Key key) const {
-  return std::ranges::any_of(taken_ | std::views::values, [&](const Notice& notice) {
-    return std::ranges::any_of(notice.ranges, [key](dht::Range range) { return range.contains(key); }) &&
-           clock_.now() < notice.lapses_at;
-  });
+  const auto has_key = [key](dht::Range range) { return range.contains(key); };
+  return std::ranges::any_of(owed_, has_key) ||
+         std::ranges::any_of(taken_ | std::views::values, [&](const Notice& notice) {
+           return std::ranges::any_of(notice.ranges, has_key) && clock_.now() < notice.lapses_at;
+         });
 }
 
 void HandInNotices::take(const transport::Request& request) {
@@ -52,22 +54,36 @@ void HandInNotices::take(const transport::Request& request) {
   if (!told.ParseFromString(request.body)) {
     return;
   }
-  std::erase_if(taken_, [this](const auto& entry) { return clock_.now() >= entry.second.lapses_at; });
   const dht::Incarnation run = request.from.incarnation;
   if (Notice& notice = taken_[request.from.address]; notice.run != run || told.number() > notice.number) {
     if (notice.ranges.empty() && !told.ranges().empty()) {
-      log_.info(fmt::format("a range mends until the peer at {} has handed in its overruled copy",
+      log_.info(fmt::format("a range mends until the peer at {} has handed in its copy from another past",
                             request.from.address.text()));
     }
-    notice = {.run = run, .number = told.number(), .lapses_at = clock_.now() + kLapsesAfter};
+    notice = {.run = run,
+              .number = told.number(),
+              .needs_spokesman = told.needs_spokesman(),
+              .lapses_at = clock_.now() + kLapsesAfter};
     for (const dht::wire::Range& range : told.ranges()) {
       notice.ranges.push_back(dht::from_wire(range));
     }
   }
+  declare();
   request.reply({});
 }
 
-void HandInNotices::announce(std::set<dht::Range> owed) {
+void HandInNotices::declare() {
+  std::erase_if(taken_, [this](const auto& entry) { return clock_.now() >= entry.second.lapses_at; });
+  const bool is_spokesman = std::ranges::any_of(taken_ | std::views::values, &Notice::needs_spokesman);
+  dht_.directory().declare_owing_records(owes_records_ || is_spokesman);
+  if (is_spokesman) {
+    next_declaration_.set(clock_.now() + kLapsesAfter, [this] { declare(); });
+  }
+}
+
+void HandInNotices::announce(std::set<dht::Range> owed, bool owes_records) {
+  owes_records_ = owes_records;
+  declare();
   if (owed == owed_) {
     return;
   }
@@ -80,7 +96,7 @@ void HandInNotices::announce(std::set<dht::Range> owed) {
 
 Task<> HandInNotices::renew_while_owing() {
   while (!owed_.empty()) {
-    co_await Sleep(clock_, kRenewalInterval);
+    co_await Sleep(clock_, dht_.directory().covers_ring() ? kRenewalInterval : kRoutesPoll);
     send();
   }
   told_.clear();
@@ -89,6 +105,7 @@ Task<> HandInNotices::renew_while_owing() {
 void HandInNotices::send() {
   wire::HandInNotice notice;
   notice.set_number(++sent_);
+  notice.set_needs_spokesman(owes_records_ && !dht_.directory().peers().owing_records().contains(dht_.self().id));
   for (const dht::Range range : owed_) {
     *notice.add_ranges() = dht::to_wire(range);
     add_holders(dht_.directory().routes(), range, told_);

@@ -95,7 +95,12 @@ Task<Outcome<SearchAnswer>> Searcher::search(Query query) {
   pack_by_team(prepared->plan, [&routes = directory_.routes()](index::Word word) { return team_of(word, routes); });
 
   SearchRun run(runtime_, reads_, index_, std::move(*prepared), query.options);
+  // Records that have yet to be handed in stand for one candidate that was never seen.
+  const bool may_lack_records = !directory_.peers().owing_records().empty();
   Outcome<SearchAnswer> answer = co_await run.answer(deadline);
+  if (answer && (may_lack_records || !directory_.peers().owing_records().empty())) {
+    ++answer->unverified;
+  }
   candidates_read_ += run.records_read() - 1;
   for (Leftovers& leftovers : run.leftovers()) {
     if (erasures_.size() < kMaxErasures) {

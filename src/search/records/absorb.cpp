@@ -9,7 +9,6 @@ namespace mosaic::search {
 
 namespace {
 
-constexpr transport::Method kAbsorb{62, transport::Priority::write};
 // The question is the name of a catalogue's entry. The answer is its version and value, or empty.
 constexpr dht::ServiceId kCatalogueEntryService{27};
 // Each holds an item, about 100 KB.

@@ -12,6 +12,8 @@ namespace mosaic::search {
 
 class Absorber {
  public:
+  static constexpr transport::Method kAbsorb{62, transport::Priority::write};
+
   // Registers its handlers.
   Absorber(Runtime& runtime, transport::Rpc& rpc, dht::Dht& dht, storage::DiskStore& store, index::Index& index,
            Finisher& finisher);

@@ -132,7 +132,7 @@ std::string ending_of(storage::DiskStore& store, dht::Key key, ListingId listing
 }  // namespace
 
 CatalogueReader::CatalogueReader(Clock& clock, dht::Dht& dht, storage::DiskStore& store, RepairMarks& marks)
-    : clock_(clock), dht_(dht) {
+    : clock_(clock), dht_(dht), marks_(marks) {
   const auto answer_page = [&store, &marks](dht::Key key, std::string_view bytes, std::string& out) {
     if (wire::CatalogueQuestion question; question.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
       wire::CatalogueAnswer answer = read_shard(store, key, question);
@@ -221,6 +221,8 @@ Task<Outcome<CataloguePage>> CatalogueReader::read_page(CatalogueQuery query, Ti
       if (!answer) {
         co_return Failure{Failure::Kind::busy, "part of the catalogue could not be read; try again"};
       }
+      // This peer's own notice may not have reached the holders yet.
+      page.partial |= marks_.awaits_hand_in(layout::catalogue_key(slot.publisher, shard));
       take_items(*answer, shard++, query, page);
       if (!page.next.empty()) {
         co_return page;

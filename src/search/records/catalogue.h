@@ -86,6 +86,7 @@ class CatalogueReader {
 
   Clock& clock_;
   dht::Dht& dht_;
+  const RepairMarks& marks_;
 };
 
 }  // namespace mosaic::search

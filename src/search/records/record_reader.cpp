@@ -14,6 +14,9 @@ namespace {
 
 // The format's version. It also keeps the empty answer to an unreadable question from meaning "not published".
 constexpr char kAnswerMark = 1;
+// In its place while the key awaits a hand-in.
+constexpr char kDoubtMark = 2;
+constexpr Duration kHandInPoll = 200ms;
 
 std::string encode_question(const RecordQuery& query) {
   wire::RecordQuestion question;
@@ -59,12 +62,13 @@ std::optional<OwnState> parse_own(const wire::OwnState& encoded, const std::vect
 
 }  // namespace
 
-RecordReader::RecordReader(dht::Reads& reads, storage::DiskStore& store) : reads_(reads) {
+RecordReader::RecordReader(Clock& clock, dht::Reads& reads, storage::DiskStore& store, AwaitsHandIn awaits_hand_in)
+    : clock_(clock), reads_(reads), awaits_hand_in_(std::move(awaits_hand_in)) {
   reads.serve(kRecordService, {.answer =
-                                   [&store](dht::Key key, std::string_view bytes, std::string& out) {
+                                   [this, &store](dht::Key key, std::string_view bytes, std::string& out) {
                                      if (wire::RecordQuestion question;
                                          question.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
-                                       out += kAnswerMark;
+                                       out += awaits_hand_in_(key) ? kDoubtMark : kAnswerMark;
                                        look_up_record(store, key, question).AppendToString(&out);
                                      }
                                    },
@@ -72,7 +76,18 @@ RecordReader::RecordReader(dht::Reads& reads, storage::DiskStore& store) : reads
 }
 
 Task<std::optional<Record>> RecordReader::read(RecordQuery query, Time deadline) {
-  co_return parse(co_await reads_.read(kRecordService, query.key, encode_question(query), deadline));
+  for (;; co_await Sleep(clock_, kHandInPoll)) {
+    // This peer's own notice may not have reached the holders yet.
+    if (!awaits_hand_in_(query.key)) {
+      const auto answer = co_await reads_.read(kRecordService, query.key, encode_question(query), deadline);
+      if (!answer || !answer->starts_with(kDoubtMark)) {
+        co_return parse(answer);
+      }
+    }
+    if (clock_.now() + kHandInPoll >= deadline) {
+      co_return std::nullopt;
+    }
+  }
 }
 
 Task<> RecordReader::add_missing_publishers(Record* record, size_t* pages_left, Time deadline) {
@@ -82,7 +97,8 @@ Task<> RecordReader::add_missing_publishers(Record* record, size_t* pages_left, 
   }
   RecordQuery query{.key = record->id.key, .tail = record->id.tail, .after = "", .one_of_each = true};
   for (; record->has_more_publishers && *pages_left > 0; --*pages_left) {
-    std::optional<Record> page = co_await read(query, deadline);
+    std::optional<Record> page =
+        parse(co_await reads_.read(kRecordService, query.key, encode_question(query), deadline));
     if (!page) {
       break;
     }
@@ -102,7 +118,7 @@ void RecordReader::add_to(dht::ReadSession& session, const RecordQuery& query, u
 
 std::optional<Record> RecordReader::parse(std::optional<std::string_view> bytes) {
   wire::RecordAnswer answer;
-  if (!bytes || !bytes->starts_with(kAnswerMark) ||
+  if (!bytes || !(bytes->starts_with(kAnswerMark) || bytes->starts_with(kDoubtMark)) ||
       !answer.ParseFromArray(bytes->data() + 1, static_cast<int>(bytes->size() - 1))) {
     return std::nullopt;
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -43,20 +44,25 @@ struct RecordQuery {
 // live.
 class RecordReader {
  public:
-  RecordReader(dht::Reads& reads, storage::DiskStore& store);
+  using AwaitsHandIn = std::function<bool(dht::Key)>;
 
-  // Nothing means that no holder answered in time.
+  RecordReader(Clock& clock, dht::Reads& reads, storage::DiskStore& store, AwaitsHandIn awaits_hand_in);
+
+  // Nothing means that no holder answered in time, or that another copy of the record has yet to be handed in.
   Task<std::optional<Record>> read(RecordQuery query, Time deadline);
 
   // Adds a listing of each publisher that the record lacks, as far as the time and `pages_left` allow.
   Task<> add_missing_publishers(Record* record, size_t* pages_left, Time deadline);
 
   // A read in two steps, for reads that share datagrams with others. A read that failed parses to nothing.
+  // They wait for no hand-in, since searches are partial meanwhile.
   static void add_to(dht::ReadSession& session, const RecordQuery& query, uint64_t tag);
   static std::optional<Record> parse(std::optional<std::string_view> answer);
 
  private:
+  Clock& clock_;
   dht::Reads& reads_;
+  AwaitsHandIn awaits_hand_in_;
 };
 
 }  // namespace mosaic::search

@@ -3,6 +3,7 @@
 
 #include "dht/consensus/lineage.h"
 #include "dht/consensus/overruled_copies.h"
+#include "dht/directory/directory.h"
 #include "dht/routing_methods.h"
 #include "search/archive/export.h"
 #include "search/forks/rejoin.h"
@@ -364,7 +365,7 @@ class ShutOutSurvivor : public ::testing::Test {
   }
 
   void TearDown() override {
-    ASSERT_TRUE(cluster.rejoin(*latecomer, invite));
+    ASSERT_TRUE(has_rejoined || cluster.rejoin(*latecomer, invite));
     simulation.require_settling();
     simulation.checker.set_forked(false);
     expect_every_write_to_stand(simulation);
@@ -374,9 +375,32 @@ class ShutOutSurvivor : public ::testing::Test {
   Cluster& cluster = simulation.cluster;
   Peer* latecomer = nullptr;
   std::vector<Address> invite;
+  bool has_rejoined = false;
 };
 
 TEST_F(ShutOutSurvivor, BringsItsPublishesAndRemovalsAlongWhenItRejoins) {}
+
+// The checker judges every answer by all that either side acknowledged.
+TEST_F(ShutOutSurvivor, LeavesNoCompleteAnswerWithoutItsWritesOnceItIsListed) {
+  simulation.censor.forbid({.method = search::Absorber::kAbsorb});
+  has_rejoined = cluster.rejoin(*latecomer, invite);
+  const dht::PeerId id = latecomer->node->dht().self().id;
+  const Image& removed = simulation.images.front();
+  const Image& published = simulation.images.back();
+  for (Peer* asked : {latecomer, cluster.peer_at(invite.front())}) {
+    const dht::Directory& directory = asked->node->dht().directory();
+    ASSERT_TRUE(simulation.run_until([&] { return directory.covers_ring() && directory.peer(id); }, 10s));
+    const auto answer = simulation.world.run(asked->node->searcher().search({.image = published.picture.features}));
+    EXPECT_TRUE(!answer || answer->partial());
+    const auto page = simulation.world.run(asked->node->catalogues().list(
+        {.publisher = latecomer->node->publisher().id()}, asked->host.clock().now() + kWriteTime));
+    EXPECT_TRUE(!page || page->partial);
+    simulation.world.run(simulation.users.get(*asked, published));
+    simulation.world.run(simulation.users.get(*asked, removed));
+  }
+  EXPECT_TRUE(latecomer->node->has_copies_to_hand_in());
+  simulation.censor.allow_all();
+}
 
 TEST_F(ShutOutSurvivor, RejoinsThroughAFullDiskAndPowerCuts) {
   simulated::Host& host = latecomer->host;
@@ -406,6 +430,84 @@ TEST_F(ShutOutSurvivor, RejoinsThroughAFullDiskAndPowerCuts) {
       break;
     }
   }
+}
+
+// One peer of many has recovered alone, and its hand-in gets nowhere. It held no word, so no lookup meets its notices.
+class StalledRejoin : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    simulation.require_settling();
+    publish_some(simulation, cluster.peer(0), 60);
+    simulation.require_settling();
+    const Peers peers = cluster.members();
+    loner = *std::ranges::find_if(peers, [](Peer* peer) { return !peer->node->dht().holding(index::kFirstWord); });
+    asked = cluster.holders_of(index::kFirstWord).front();
+    const auto is_held = [this](const Image& image) { return loner->answers_for(image.picture.id.key); };
+    held = &*std::ranges::find_if(simulation.images, is_held);
+    not_held = &*std::ranges::find_if_not(simulation.images, is_held);
+    simulation.checker.set_forked(true);
+    simulation.world.fabric().isolate(loner->host.address());
+    simulation.run_for(15s);
+    ASSERT_EQ(simulation.world.run(loner->node->dht().force_recovery()).failure, std::nullopt);
+    simulation.world.fabric().heal();
+    simulation.censor.forbid({.method = search::Absorber::kAbsorb});
+    ASSERT_TRUE(cluster.rejoin(*loner, {asked->host.address()}));
+    simulation.run_for(3s);
+  }
+
+  void TearDown() override { EXPECT_EQ(simulation.checker.violation(), std::nullopt); }
+
+  Answer search() { return simulation.world.run(simulation.users.search_for_copy(*asked, *not_held)); }
+  Answer get(const Image& image) { return simulation.world.run(simulation.users.get(*asked, image)); }
+
+  Simulation simulation{1, with_one_word(24)};
+  Cluster& cluster = simulation.cluster;
+  Peer* loner = nullptr;
+  Peer* asked = nullptr;
+  const Image* held = nullptr;
+  const Image* not_held = nullptr;
+};
+
+TEST_F(StalledRejoin, MakesAllSearchesPartialButOnlyItsOwnRecordsBusy) {
+  simulation.run_for(2min);
+  EXPECT_EQ(search(), Answer::partial);
+  EXPECT_EQ(get(*held), Answer::busy);
+  EXPECT_EQ(get(*not_held), Answer::complete);
+  simulation.censor.allow_all();
+  simulation.require_settling();
+  EXPECT_EQ(search(), Answer::complete);
+  EXPECT_EQ(get(*held), Answer::complete);
+}
+
+TEST_F(StalledRejoin, OfAClientIsAnnouncedByOthersUntilItDies) {
+  cluster.kill_for_good(*loner);
+  loner->node.emplace(loner->host.runtime(),
+                      search::NodeOptions{.secret = Cluster::kSecret,
+                                          .address = loner->host.address(),
+                                          .dht = {.contacts = {asked->host.address()}, .client_only = true},
+                                          .store = ClusterOptions().store});
+  simulation.run_for(2min);
+  EXPECT_EQ(search(), Answer::partial);
+  cluster.crash(*loner);
+  simulation.run_for(1min);
+  EXPECT_EQ(search(), Answer::complete);
+  EXPECT_EQ(get(*held), Answer::complete);
+}
+
+// It has no part in any range, so only the gossip can miss it.
+TEST(Rejoin, OfAPeerThatDiesAtOnceLeavesNoSearchPartial) {
+  Simulation simulation(1, {.peers = 100, .machines = 5, .index = {.frozen = true}});
+  simulation.require_settling();
+  dht::Dht& teller = simulation.cluster.peer(0).node->dht();
+  dht::PeerRow dead{.info = teller.self(), .stamp = 1, .condition = {.owes_records = true}};
+  dead.info.id = dht::PeerId{1};
+  dead.info.address = simulation.cluster.add_outsider().host.address();
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): as gossip would
+  const_cast<dht::PeerTable&>(teller.directory().peers()).merge(dead.fact());
+  const dht::PeerTable& table = simulation.cluster.peer(1).node->dht().directory().peers();
+  ASSERT_TRUE(simulation.run_until([&] { return !table.owing_records().empty(); }, 10s))
+      << simulation.checker.violation().value_or("");
+  EXPECT_TRUE(simulation.run_until([&] { return table.owing_records().empty(); }, 90s));
 }
 
 TEST(Rejoin, ChangesNothingWhileAPeerOfTheInviteAcceptsTheFolder) {
