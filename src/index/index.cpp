@@ -67,7 +67,7 @@ Task<bool> Index::erase(dht::Key image, dht::Version version, const std::vector<
   std::vector<FoundPosting> found;
   found.reserve(codes.size());
   for (uint16_t ordinal = 0; const vision::Code& code : codes) {
-    for (const Word word : words_of_posting(code, image, filing.word_of(ordinal))) {
+    for (const Word word : vocabulary().words_of_posting(code, image, filing.word_of(ordinal))) {
       found.push_back({ordinal, code, word});
     }
     ++ordinal;
@@ -87,14 +87,6 @@ Task<bool> Index::erase_found(dht::Key image, dht::Version version, std::vector<
 
 Task<std::optional<Audit>> Index::audit(dht::Key image, std::vector<vision::Code> codes, Filing filing, Time deadline) {
   return parts_->auditor.audit(image, std::move(codes), std::move(filing), deadline);
-}
-
-std::vector<Word> Index::words_of_posting(const vision::Code& code, dht::Key image, Word filed_under) const {
-  std::vector<Word> words = vocabulary().words_by_every_plan(code, image, filed_under);
-  if (words.empty()) {
-    words.push_back(vocabulary().word_for(code, image, filed_under));
-  }
-  return words;
 }
 
 void Index::set_mending(IsMending is_mending) { parts_->is_mending = std::move(is_mending); }

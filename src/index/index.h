@@ -52,9 +52,6 @@ class Index {
   // Asks every holder which of the image's postings it stores. Nothing if no holder of some word answered.
   Task<std::optional<Audit>> audit(dht::Key image, std::vector<vision::Code> codes, Filing filing, Time deadline);
 
-  // Where it may lie, as far as this peer knows. That is one word, unless its way passes rival plans.
-  std::vector<Word> words_of_posting(const vision::Code& code, dht::Key image, Word filed_under) const;
-
   void set_mending(IsMending is_mending);
   // Asks a holder of each word which of the postings it lacks, and saves those. Returns how many they were, or nothing
   // if the write was given up.
