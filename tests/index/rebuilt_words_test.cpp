@@ -40,7 +40,7 @@ class RebuiltWords : public testing::TestWithParam<bool> {
         filing.move(values.size(), plan.successor_for(code, image));
         values.push_back({.code = code});
       }
-      ASSERT_TRUE(network.world.run(peer.index.save(image, dht::Version{1}, values, filing, {})));
+      ASSERT_TRUE(network.world.run(peer.index.save(image, dht::Version{1}, values, filing, {.background = true})));
     }
     // A peer soon drops what it has of a range that it does not hold.
     ASSERT_TRUE(network.world.run_until([&] {
