@@ -7,7 +7,6 @@
 #include "app/http/routes.h"
 #include "app/http/text.h"
 #include "search/hex.h"
-#include "search/query/closer_look.h"
 
 namespace mosaic::app {
 
@@ -237,8 +236,7 @@ Reply search_images(Call call) {
     }
     query.image = std::move(*call.image);
   }
-  const Outcome<search::SearchAnswer> answer =
-      co_await search::search_with_views(&call.site.runtime.clock, &call.site.node.searcher(), std::move(query));
+  const Outcome<search::SearchAnswer> answer = co_await call.site.node.searcher().search(std::move(query));
   if (!answer) {
     co_return answer.failure();
   }

@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 #include <iterator>
 #include <numeric>
 #include <utility>
 
-#include "search/records/record_reader.h"
+#include "search/query/closer_look.h"
+#include "search/query/probes.h"
 
 namespace mosaic::search {
 namespace {
@@ -44,39 +46,42 @@ SearchRun::SearchRun(Runtime& runtime, dht::Reads& reads, index::Index& index, P
   }
 }
 
+SearchRun::Flight::Flight(SearchRun& run, Time deadline)
+    : session(run.reads_, deadline, std::bind_front(&SearchRun::on_read, &run)),
+      lookups(run.index_, session,
+              [this, &run](uint32_t lookup, const storage::Nearest* answer) { run.on_lookup(owners[lookup], answer); }),
+      takes_more_until(deadline - ((deadline - run.clock_.now()) * 2 / 3)) {}
+
 Task<Outcome<SearchAnswer>> SearchRun::answer(Time deadline) {
   deadline_ = deadline;
-  std::vector<Candidate> candidates;
   Round round = first_round();
   bool is_first = true;
   // Each round reads new records or widens lookups, and there are only so many hits, so this ends.
   do {
-    const bool brings_hits = !round.lookups.empty();
     const Time now = clock_.now();
-    const bool leads_to_reads = brings_hits || round.twins;
+    const bool leads_to_reads = !round.lookups.empty() || round.twins;
     co_await run(std::move(round), leads_to_reads ? now + ((deadline - now) * kRoundSharePercent / 100) : deadline);
     if (std::exchange(is_first, false) && TwinSearch::is_needed(query_, findings_)) {
       twins_.emplace(query_, index_.vocabulary());
     }
-    if (shortlist_.mark_overlays(findings_) || brings_hits) {
-      candidates = count_candidates();
-    }
-    round = next_round(candidates);
-    if (round.empty() && demote_similar(candidates)) {
-      shortlist_.mark_overlays(findings_);
-      candidates = count_candidates();
-      round = next_round(candidates);
+    round = next_round();
+    if (round.empty() && demote_similar()) {
+      round = next_round();
     }
   } while (!round.empty() && clock_.now() < deadline);
   // Whatever is still to do may hide a result, so the answer must show it.
+  round.records.insert(round.records.end(), round.probes.begin(), round.probes.end());
   for (const dht::Key image : round.records) {
     shortlist_.set_standing(image, Standing::unreadable);
   }
-  co_return conclude(candidates);
+  co_return conclude();
 }
 
-std::vector<Candidate> SearchRun::count_candidates() const {
-  return count_votes(findings_, query_.body.keypoints, Shortlist::kFaintVotes);
+std::span<const Candidate> SearchRun::candidates() {
+  if (shortlist_.mark_overlays(findings_) || !candidates_) {
+    candidates_ = count_votes(findings_, query_.body.keypoints, Shortlist::kFaintVotes);
+  }
+  return *candidates_;
 }
 
 SearchRun::Round SearchRun::first_round() const {
@@ -85,13 +90,14 @@ SearchRun::Round SearchRun::first_round() const {
   return round;
 }
 
-SearchRun::Round SearchRun::next_round(std::span<const Candidate> candidates) {
+SearchRun::Round SearchRun::next_round() {
   Round round = round_for_twins();
   if (round.records.empty()) {
-    round.records = shortlist_.worth_reading(candidates, findings_);
+    round.records = shortlist_.worth_reading(candidates(), findings_);
   }
+  std::ranges::copy(std::exchange(overdue_, {}), std::back_inserter(round.records));
   if (round.empty()) {
-    round.records = shortlist_.take_probes(findings_);
+    round.probes = shortlist_.take_probes(findings_);
   }
   if (round.empty()) {
     round.lookups = shortlist_.worth_widening(findings_);
@@ -99,19 +105,19 @@ SearchRun::Round SearchRun::next_round(std::span<const Candidate> candidates) {
   return round;
 }
 
-void SearchRun::note_distinct_votes(std::span<const Candidate> candidates) {
-  for (const Candidate& candidate : candidates) {
+void SearchRun::note_distinct_votes() {
+  for (const Candidate& candidate : candidates()) {
     if (shortlist_.standing(candidate.image) != Standing::unread) {
       verdicts_.set_distinct_votes(candidate.image, candidate.distinct_votes);
     }
   }
 }
 
-bool SearchRun::demote_similar(std::span<const Candidate> candidates) {
+bool SearchRun::demote_similar() {
   if (!shortlist_.has_enough()) {
     return false;
   }
-  note_distinct_votes(candidates);
+  note_distinct_votes();
   return shortlist_.demote_all_but(verdicts_.copies());
 }
 
@@ -126,76 +132,13 @@ SearchRun::Round SearchRun::round_for_twins() const {
 }
 
 Task<> SearchRun::run(Round round, Time deadline) {
-  const std::span<const storage::Lookup> twin_lookups = twins_ ? twins_->page() : std::span<const storage::Lookup>();
-  // For each lookup after those: a descriptor may ask several words.
-  std::vector<size_t> owners;
-  size_t words = 0;
-  for (const size_t i : round.lookups) {
-    words += asked_[i].words.size();
-  }
-  owners.reserve(words);
-  std::optional<index::Lookups> lookups;
-  dht::ReadSession session(reads_, deadline, [&](uint64_t tag, std::optional<std::string_view> answer) {
-    if (index::Lookups::owns(tag)) {
-      lookups->on_read(tag, answer);
-    } else {
-      const dht::Key image = records_read_[tag];
-      shortlist_.set_standing(image, take_record(image, RecordReader::parse(answer)));
-    }
-  });
-  lookups.emplace(index_, session, [&](uint32_t lookup, const storage::Nearest* answer) {
-    if (lookup < twin_lookups.size()) {
-      twins_->add(answer);
-      return;
-    }
-    const size_t owner = owners[lookup - twin_lookups.size()];
-    if (answer == nullptr) {
-      asked_[owner].failed = true;
-      return;
-    }
-    asked_[owner].cut_short = asked_[owner].cut_short || answer->is_cut_short;
-    Findings& found = findings_[owner];
-    found.add(answer->hits(), answer->background);
-    for (const dht::Key image : shortlist_.obvious_after(found)) {
-      read_record(session, image);
-    }
-  });
-  lookups->reserve(twin_lookups.size() + words);
-
+  flight_ = std::make_unique<Flight>(*this, deadline);
   if (!round.lookups.empty()) {
-    session.when_nearly_done([&] {
-      shortlist_.mark_overlays(findings_);
-      for (const dht::Key image : shortlist_.worth_reading(count_candidates(), findings_)) {
-        read_record(session, image);
-      }
-    });
+    flight_->session.when_nearly_done([this] { send_ahead(); });
   }
-
-  for (const dht::Key image : round.records) {
-    read_record(session, image);
-  }
-  for (const storage::Lookup& lookup : twin_lookups) {
-    lookups->add(lookup);
-  }
-  for (const size_t i : round.lookups) {
-    Findings& found = findings_[i];
-    Asked& asked = asked_[i];
-    if (std::exchange(asked.sent, true)) {
-      found.wanted_hits = shortlist_.widened_hits(found);
-    }
-    const uint8_t slices = found.wanted_hits > storage::kMaxHits ? storage::kSlices : 1;
-    for (const index::Word word : asked.words) {
-      for (uint8_t slice = 0; slice < slices; ++slice) {
-        owners.push_back(i);
-        lookups->add({.word = word,
-                      .code = query_.body.codes[found.descriptor],
-                      .wanted_hits = static_cast<uint8_t>(std::min<size_t>(found.wanted_hits, storage::kMaxHits)),
-                      .effort = asked.effort,
-                      .slice = slices > 1 ? std::optional(slice) : std::nullopt});
-      }
-    }
-  }
-  co_await session.finish();
+  send(round);
+  co_await flight_->session.finish();
+  flight_.reset();
   if (twins_) {
     twins_->turn_page();
   }
@@ -205,12 +148,108 @@ Task<> SearchRun::run(Round round, Time deadline) {
   comparisons_.clear();
 }
 
-void SearchRun::read_record(dht::ReadSession& session, dht::Key image) {
+void SearchRun::send(const Round& round) {
+  for (const dht::Key image : round.records) {
+    read_record(image);
+  }
+  if (!round.probes.empty()) {
+    const bool reads_whole = options_.exhaustive || shortlist_.has_probe_paid();
+    const ProbeSamples samples(reads_whole ? std::span<const Findings>() : findings_, query_.body.codes);
+    for (const dht::Key image : round.probes) {
+      read_record(image, samples.sample_for(image));
+    }
+  }
+  if (round.twins && twins_) {
+    for (const storage::Lookup& lookup : twins_->page()) {
+      flight_->owners.push_back(kOfTwins);
+      flight_->lookups.add(lookup);
+    }
+  }
+  size_t words = flight_->owners.size();
+  for (const size_t position : round.lookups) {
+    words += asked_[position].words.size();
+  }
+  flight_->owners.reserve(words);
+  flight_->lookups.reserve(words);
+  for (const size_t position : round.lookups) {
+    look_up(position);
+  }
+}
+
+void SearchRun::send_ahead() {
+  // Twins are asked for once this flight has ended, so nothing may prolong it.
+  if (clock_.now() >= flight_->takes_more_until || (!twins_ && TwinSearch::is_needed(query_, findings_))) {
+    return;
+  }
+  send({.records = shortlist_.worth_reading(candidates(), findings_)});
+  if (flight_->lookups_ended == flight_->owners.size() && !shortlist_.expects_enough(candidates())) {
+    send({.lookups = shortlist_.worth_widening(findings_), .probes = shortlist_.take_probes(findings_)});
+  }
+}
+
+void SearchRun::look_up(size_t position) {
+  Findings& found = findings_[position];
+  Asked& asked = asked_[position];
+  if (std::exchange(asked.sent, true)) {
+    found.wanted_hits = shortlist_.widened_hits(found);
+  }
+  const uint8_t slices = found.wanted_hits > storage::kMaxHits ? storage::kSlices : 1;
+  for (const index::Word word : asked.words) {
+    for (uint8_t slice = 0; slice < slices; ++slice) {
+      flight_->owners.push_back(position);
+      flight_->lookups.add({.word = word,
+                            .code = query_.body.codes[found.descriptor],
+                            .wanted_hits = static_cast<uint8_t>(std::min<size_t>(found.wanted_hits, storage::kMaxHits)),
+                            .effort = asked.effort,
+                            .slice = slices > 1 ? std::optional(slice) : std::nullopt});
+    }
+  }
+}
+
+void SearchRun::read_record(dht::Key image, CodeSample sample) {
   shortlist_.set_standing(image, Standing::reading);
-  const RecordQuery query = image == query_.id.key ? RecordQuery::of(query_.id)
-                                                   : RecordQuery{.key = image, .extra = RecordQuery::Extra::body};
-  RecordReader::add_to(session, query, records_read_.size());
+  const RecordQuery query =
+      image == query_.id.key
+          ? RecordQuery::of(query_.id)
+          : RecordQuery{.key = image, .extra = RecordQuery::Extra::body, .sample = std::move(sample)};
+  RecordReader::add_to(flight_->session, query, records_read_.size());
   records_read_.push_back(image);
+}
+
+void SearchRun::on_read(uint64_t tag, std::optional<std::string_view> answer) {
+  if (index::Lookups::owns(tag)) {
+    flight_->lookups.on_read(tag, answer);
+  } else {
+    const dht::Key image = records_read_[tag];
+    shortlist_.set_standing(image, take_record(image, RecordReader::parse(answer)));
+    if (!answer && image != query_.id.key) {
+      overdue_.push_back(image);
+    }
+  }
+}
+
+void SearchRun::on_lookup(size_t owner, const storage::Nearest* answer) {
+  const bool is_last = ++flight_->lookups_ended == flight_->owners.size();
+  if (owner == kOfTwins && twins_) {
+    twins_->add(answer);
+    return;
+  }
+  candidates_.reset();
+  if (answer == nullptr) {
+    asked_[owner].failed = true;
+    return;
+  }
+  asked_[owner].cut_short = asked_[owner].cut_short || answer->is_cut_short;
+  Findings& found = findings_[owner];
+  found.add(answer->hits(), answer->background);
+  for (const dht::Key image : shortlist_.obvious_after(found)) {
+    read_record(image);
+  }
+  if (is_last) {
+    send_ahead();
+    // Guesses must not build on guesses.
+    flight_->takes_more_until = Time::min();
+  }
 }
 
 Standing SearchRun::take_record(dht::Key image, std::optional<Record> record) {
@@ -227,6 +266,9 @@ Standing SearchRun::take_record(dht::Key image, std::optional<Record> record) {
                 [this](const Listing& listing) { return listing.publisher == options_.exclude_publisher; });
   if (!record->live()) {
     return Standing::excluded;
+  }
+  if (const bool lacks_the_sample = record->body.codes.empty() && image != query_.id.key; lacks_the_sample) {
+    return Standing::unread;
   }
   const Promise<> done(clock_);
   comparisons_.push_back(done.future());
@@ -245,7 +287,7 @@ Task<> SearchRun::compare(dht::Key image, Record record, Promise<> done) {
   done.set();
 }
 
-Outcome<SearchAnswer> SearchRun::conclude(std::span<const Candidate> candidates) {
+Outcome<SearchAnswer> SearchRun::conclude() {
   SearchAnswer answer;
   answer.words.failed = static_cast<uint32_t>(std::ranges::count_if(asked_, &Asked::failed));
   answer.words.answered = static_cast<uint32_t>(asked_.size()) - answer.words.failed;
@@ -259,10 +301,9 @@ Outcome<SearchAnswer> SearchRun::conclude(std::span<const Candidate> candidates)
       static_cast<uint32_t>(shortlist_.count(Standing::unreadable) + shortlist_.count_cut_short(findings_) +
                             std::ranges::count_if(asked_, &Asked::cut_short) + (twins_ && !twins_->complete() ? 1 : 0));
 
-  note_distinct_votes(candidates);
+  note_distinct_votes();
   answer.results = std::move(verdicts_).results();
-  std::erase_if(answer.results, [this](const SearchResult& result) { return result.score < options_.min_score; });
-  answer.results.resize(std::min(answer.results.size(), options_.k));
+  keep_best(answer.results, options_);
   return answer;
 }
 

@@ -1,9 +1,11 @@
 // One search, from its lookups to its answer.
 //
-// The first round sends the lookups and the read of the query's own record. Later rounds read the candidates' records,
-// and ask for more hits where copies or removed images filled a lookup's answer. A candidate that is obvious early is
-// read at once, so that a slow lookup and the read overlap. In a large network so are all that look worth reading when
-// only a few lookups are left.
+// Most take two round trips. The first has the lookups and the read of the query's own record. The second begins with
+// the last lookup's answer, and has all that the verdicts may well call for: the candidates' records, the probes, and
+// more hits for lookups that those fill. Further rounds follow only what the verdicts reveal.
+//
+// A candidate that is obvious early is read at once, so that a slow lookup and the read overlap. In a large network so
+// are all that look worth reading, when only a few lookups are left.
 #pragma once
 
 #include <cstdint>
@@ -23,6 +25,7 @@
 #include "search/query/twins.h"
 #include "search/query/verdicts.h"
 #include "search/query/votes.h"
+#include "search/records/record_reader.h"
 
 namespace mosaic::search {
 
@@ -60,27 +63,49 @@ class SearchRun {
   struct Round {
     std::vector<size_t> lookups;
     std::vector<dht::Key> records;
+    std::vector<dht::Key> probes;
     // The next page of `twins_`.
     bool twins = false;
 
-    bool empty() const { return lookups.empty() && records.empty() && !twins; }
+    bool empty() const { return lookups.empty() && records.empty() && probes.empty() && !twins; }
   };
 
-  std::vector<Candidate> count_candidates() const;
+  // The reads under way. It ends when all are answered, with any that were added meanwhile.
+  struct Flight {
+    Flight(SearchRun& run, Time deadline);
+
+    dht::ReadSession session;
+    index::Lookups lookups;
+    // For each of those its position in `findings_`, or kOfTwins. A descriptor may ask several words.
+    std::vector<size_t> owners;
+    size_t lookups_ended = 0;
+    // Reads that are added later might not be answered by the deadline.
+    Time takes_more_until;
+  };
+  static constexpr size_t kOfTwins = SIZE_MAX;
+
+  // Best first, by all that is known now.
+  std::span<const Candidate> candidates();
   Round first_round() const;
-  Round next_round(std::span<const Candidate> candidates);
-  void note_distinct_votes(std::span<const Candidate> candidates);
+  Round next_round();
+  void note_distinct_votes();
   // Only a copy fills one of the places that were asked for. Returns whether some that seemed to do so do not.
-  bool demote_similar(std::span<const Candidate> candidates);
+  bool demote_similar();
   Round round_for_twins() const;
 
   Task<> run(Round round, Time deadline);
-  void read_record(dht::ReadSession& session, dht::Key image);
+  void send(const Round& round);
+  // Sends what the verdicts on the hits so far may well call for.
+  void send_ahead();
+  void look_up(size_t position);
+  void read_record(dht::Key image, CodeSample sample = {});
+  void on_read(uint64_t tag, std::optional<std::string_view> answer);
+  void on_lookup(size_t owner, const storage::Nearest* answer);
   // Returns the new standing, which stays `reading` while a spare core compares the record with the query.
   Standing take_record(dht::Key image, std::optional<Record> record);
   Task<> compare(dht::Key image, Record record, Promise<> done);
 
-  Outcome<SearchAnswer> conclude(std::span<const Candidate> candidates);
+  Outcome<SearchAnswer> conclude();
 
   Clock& clock_;
   SpareCores& spare_cores_;
@@ -95,16 +120,21 @@ class SearchRun {
 
   std::vector<Findings> findings_;
   std::vector<Asked> asked_;
+  // Nothing if hits have come since they were counted.
+  std::optional<std::vector<Candidate>> candidates_;
   Shortlist shortlist_{options_.k, options_.exhaustive};
   // Only if the first round shows the need.
   std::optional<TwinSearch> twins_;
   std::map<dht::Key, dht::Version> cleaned_at_;
   // By the tag of their read.
   std::vector<dht::Key> records_read_;
+  // Their flight ended before the search's time did.
+  std::vector<dht::Key> overdue_;
   Verdicts verdicts_{query_};
   // Those of the current round.
   std::vector<Future<>> comparisons_;
   TaskScope comparing_;
+  std::unique_ptr<Flight> flight_;
 };
 
 }  // namespace mosaic::search

@@ -6,8 +6,10 @@
 
 #include "dht/directory/directory.h"
 #include "dht/directory/route_table.h"
+#include "search/query/closer_look.h"
 #include "search/query/search_run.h"
 #include "search/records/record_reader.h"
+#include "search/records/write_failures.h"
 
 namespace mosaic::search {
 namespace {
@@ -18,6 +20,19 @@ constexpr Duration kErasureTime = 10s;
 // For the crowded images among a search's results: some 240 publishers with the longest texts, or 10,000 with usual
 // ones.
 constexpr size_t kMaxPagesOfPublishers = 16;
+
+// For a view that the door has refused. It doubles with each further refusal.
+constexpr Duration kFirstPause = 50ms;
+
+bool is_busy(const Outcome<SearchAnswer>& found) { return !found && found.failure().kind == Failure::Kind::busy; }
+
+vision::Features without_views(const vision::Features& picture) {
+  return {.descriptors = picture.descriptors,
+          .keypoints = picture.keypoints,
+          .insets = picture.insets,
+          .width = picture.width,
+          .height = picture.height};
+}
 
 std::optional<Failure> check_options(const SearchOptions& options) {
   if (options.k < 1 || options.k > kMaxResults) {
@@ -62,28 +77,97 @@ Searcher::Searcher(Runtime& runtime, dht::Admission& admission, const dht::Direc
       index_(index),
       records_(records) {}
 
+struct Searcher::Attempt {
+  const SearchOptions& options;
+  Time deadline;
+  std::vector<Leftovers> leftovers;
+};
+
 Task<Outcome<SearchAnswer>> Searcher::search(Query query) {
   if (std::optional<Failure> failure = check_options(query.options)) {
     co_return std::move(*failure);
   }
   const Time deadline = runtime_.clock.now() + query.options.time_limit;
-  const dht::Ticket ticket = co_await admission_.admit_search(deadline);
+  dht::Ticket ticket = co_await admission_.admit_search(deadline);
   if (!ticket) {
-    co_return Failure{.kind = Failure::Kind::busy, .message = std::string(ticket.reason())};
+    co_return refusal(ticket);
   }
+  Attempt attempt{.options = query.options, .deadline = deadline};
+  Outcome<SearchAnswer> answer = co_await search_all(&query, &attempt, std::move(ticket));
+  for (Leftovers& leftovers : attempt.leftovers) {
+    if (erasures_.size() < kMaxErasures) {
+      erasures_.spawn(erase(std::move(leftovers)));
+    }
+  }
+  co_return answer;
+}
 
-  std::variant<vision::Features, QueryImage> source;
-  if (const ImageId* id = std::get_if<ImageId>(&query.image)) {
-    Outcome<QueryImage> stored = co_await read_stored(*id, deadline);
+Task<Outcome<SearchAnswer>> Searcher::search_all(const Query* query, Attempt* attempt, dht::Ticket ticket) {
+  // Records that have yet to be handed in stand for one candidate that was never seen.
+  const bool may_lack_records = !directory_.peers().owing_records().empty();
+  std::vector<Task<Outcome<SearchAnswer>>> searches;
+  std::span<const vision::View> views;
+  Region area = Region::whole();
+  if (const auto* picture = std::get_if<vision::Features>(&query->image)) {
+    searches.push_back(search_one(without_views(*picture), attempt, std::move(ticket)));
+    // The views are of more than the region.
+    if (!query->options.region) {
+      views = picture->views;
+      area = picture->area;
+    }
+  } else {
+    Outcome<QueryImage> stored = co_await read_stored(std::get<ImageId>(query->image), attempt->deadline);
     if (!stored) {
       co_return stored.failure();
     }
-    source = std::move(*stored);
-  } else {
-    source = std::get<vision::Features>(std::move(query.image));
+    searches.push_back(search_one(std::move(*stored), attempt, std::move(ticket)));
   }
+  for (const vision::View& view : views) {
+    searches.push_back(search_view(&view, attempt));
+  }
+  std::vector<Outcome<SearchAnswer>> found = co_await when_all(runtime_.clock, std::move(searches));
+  Outcome<SearchAnswer> answer = std::move(found.front());
+  if (!answer) {
+    co_return answer;
+  }
+  if (area != Region::whole()) {
+    place(answer->results, area);
+  }
+  Duration pause = kFirstPause;
+  for (size_t i = 0; i < views.size(); ++i) {
+    // The other views may have been all that filled the door, so a refused one tries again alone.
+    Outcome<SearchAnswer>& seen = found[i + 1];
+    while (is_busy(seen) && runtime_.clock.now() + pause < attempt->deadline) {
+      co_await Sleep(runtime_.clock, pause);
+      seen = co_await search_view(&views[i], attempt);
+      pause *= is_busy(seen) ? 2 : 1;
+    }
+    add_view(views[i], std::move(seen), *answer);
+  }
+  keep_best(answer->results, query->options);
+  if (may_lack_records || !directory_.peers().owing_records().empty()) {
+    ++answer->unverified;
+  }
+  co_await show_all_publishers(&*answer, query->options.exclude_publisher, attempt->deadline);
+  co_return answer;
+}
+
+Task<Outcome<SearchAnswer>> Searcher::search_view(const vision::View* view, Attempt* attempt) {
+  dht::Ticket ticket = co_await admission_.admit_search(attempt->deadline);
+  if (!ticket) {
+    co_return refusal(ticket);
+  }
+  Task<Outcome<SearchAnswer>> searching = search_one(view->features, attempt, std::move(ticket));
+  co_return co_await searching;
+}
+
+Task<Outcome<SearchAnswer>> Searcher::search_one(std::variant<vision::Features, QueryImage> source, Attempt* attempt,
+                                                 dht::Ticket ticket) {
+  // A parameter would live as long as the task does.
+  const dht::Ticket held = std::move(ticket);
+  const Time deadline = attempt->deadline;
   std::optional<Outcome<PreparedQuery>> in_time =
-      co_await prepare_query(runtime_, index_, std::move(source), query.options, deadline);
+      co_await prepare_query(runtime_, index_, std::move(source), attempt->options, deadline);
   if (!in_time) {
     co_return Failure{.kind = Failure::Kind::busy,
                       .message = "this peer could not begin the search in time; try again"};
@@ -94,22 +178,10 @@ Task<Outcome<SearchAnswer>> Searcher::search(Query query) {
   }
   pack_by_team(prepared->plan, [&routes = directory_.routes()](index::Word word) { return team_of(word, routes); });
 
-  SearchRun run(runtime_, reads_, index_, std::move(*prepared), query.options);
-  // Records that have yet to be handed in stand for one candidate that was never seen.
-  const bool may_lack_records = !directory_.peers().owing_records().empty();
+  SearchRun run(runtime_, reads_, index_, std::move(*prepared), attempt->options);
   Outcome<SearchAnswer> answer = co_await run.answer(deadline);
-  if (answer && (may_lack_records || !directory_.peers().owing_records().empty())) {
-    ++answer->unverified;
-  }
   candidates_read_ += run.records_read() - 1;
-  for (Leftovers& leftovers : run.leftovers()) {
-    if (erasures_.size() < kMaxErasures) {
-      erasures_.spawn(erase(std::move(leftovers)));
-    }
-  }
-  if (answer) {
-    co_await show_all_publishers(&*answer, query.options.exclude_publisher, deadline);
-  }
+  std::ranges::move(run.leftovers(), std::back_inserter(attempt->leftovers));
   co_return answer;
 }
 

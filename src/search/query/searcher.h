@@ -26,14 +26,22 @@ class Searcher {
   Searcher(Runtime& runtime, dht::Admission& admission, const dht::Directory& directory, dht::Reads& reads,
            index::Index& index, RecordReader& records);
 
-  // Passes the door itself. Fails with `busy` if it is refused there or if every lookup fails, `not_found` for an id
-  // that is not published, `no_features` for a region without descriptors, and `bad_request` for bad options.
+  // Searches by a picture and by all its views at once. Each passes the door, and a view that fails makes the answer
+  // partial. Fails with `busy` if it is refused there or if every lookup fails, `not_found` for an id that is not
+  // published, `no_features` for a region without descriptors, and `bad_request` for bad options.
   Task<Outcome<SearchAnswer>> search(Query query);
 
   // By all searches so far, besides each one's own record.
   uint64_t candidates_read() const { return candidates_read_; }
 
  private:
+  // What the searches by a picture and by its views share.
+  struct Attempt;
+
+  Task<Outcome<SearchAnswer>> search_all(const Query* query, Attempt* attempt, dht::Ticket ticket);
+  Task<Outcome<SearchAnswer>> search_view(const vision::View* view, Attempt* attempt);
+  Task<Outcome<SearchAnswer>> search_one(std::variant<vision::Features, QueryImage> source, Attempt* attempt,
+                                         dht::Ticket ticket);
   Task<Outcome<QueryImage>> read_stored(ImageId id, Time deadline);
   // Or else makes the answer partial.
   Task<> show_all_publishers(SearchAnswer* answer, std::optional<PublisherId> excluded, Time deadline);

@@ -14,6 +14,8 @@ constexpr size_t kMaxObvious = 4;
 // share of copies and of noise above each.
 constexpr float kLikelyVotes = 0.33F;
 constexpr float kPossibleVotes = 0.16F;
+// One with fewer may well prove unlike the query, so the possible ones are read beside it, and not a round later.
+constexpr float kSureVotes = 0.7F;
 // Chance gives more votes in some collections and to some pictures than others. Both thresholds rise with the votes of
 // the candidate at this rank, unless those are too many for chance.
 constexpr size_t kChanceRank = 5;
@@ -99,8 +101,9 @@ Shortlist::Reach Shortlist::reach(std::span<const Candidate> candidates, std::sp
   for (const Candidate& candidate : candidates) {
     const Standing known = standing(candidate.image);
     if (candidate.votes >= reach.likely_votes) {
-      has_likely = has_likely || (known == Standing::unread || known == Standing::reading ||
-                                  known == Standing::unreadable || known == Standing::convincing);
+      const bool is_awaited = known == Standing::unread || known == Standing::reading;
+      has_likely = has_likely || known == Standing::unreadable || known == Standing::convincing ||
+                   (is_awaited && candidate.votes >= kSureVotes);
     } else if (known == Standing::convincing) {
       reach.places += kPlacesPerWeakCopy;
     } else if (is_withheld(known)) {
@@ -156,27 +159,38 @@ std::vector<dht::Key> Shortlist::worth_reading(std::span<const Candidate> candid
   return images;
 }
 
-std::vector<dht::Key> Shortlist::take_probes(std::span<const Findings> findings) {
-  if (has_enough()) {
-    return {};
-  }
-  size_t probed = 0;
+bool Shortlist::expects_enough(std::span<const Candidate> candidates) const {
+  const size_t sure = std::ranges::count_if(candidates, [this](const Candidate& candidate) {
+    return candidate.votes >= kSureVotes && standing(candidate.image) == Standing::reading;
+  });
+  return sure + count(Standing::convincing) >= wanted_results_;
+}
+
+size_t Shortlist::earned_probes() const {
   size_t earned = 0;
   for (const auto& [key, image] : images_) {
     if (image.is_probed) {
-      ++probed;
       earned += image.standing == Standing::convincing ? kPlacesPerWeakCopy : 0;
       earned += is_withheld(image.standing) ? kProbesPerWithheld : 0;
     }
   }
-  const size_t most = std::min(places(), kWeakPlaces + earned - std::min(kWeakPlaces + earned, probed));
+  return earned;
+}
+
+std::vector<dht::Key> Shortlist::take_probes(std::span<const Findings> findings) {
+  const size_t probed = std::ranges::count_if(images_, [](const auto& image) { return image.second.is_probed; });
+  const size_t earned = earned_probes();
+  if (has_enough() || probed >= kWeakPlaces + earned) {
+    return {};
+  }
+  const size_t most = std::min(places(), kWeakPlaces + earned - probed);
   const bool is_filled = static_cast<double>(std::ranges::count_if(findings, &Findings::is_all_near)) >=
                          kFilledShare * static_cast<double>(findings.size());
   std::vector<dht::Key> probes;
   for (const auto [image, lookups] : count_recurrences(findings)) {
     if (probes.size() < most && standing(image) == Standing::unread &&
-        (lookups >= kLeastRecurrence || is_filled || earned > 0)) {
-      images_[image].is_probed = true;
+        (lookups >= kLeastRecurrence || is_filled || earned > 0) &&
+        (!std::exchange(images_[image].is_probed, true) || earned > 0)) {
       probes.push_back(image);
     }
   }
@@ -200,7 +214,7 @@ std::vector<size_t> Shortlist::crowded_lookups(std::span<const Findings> finding
   }
   const auto is_explained = [this](const storage::Hit& hit) {
     const Standing known = standing(hit.image);
-    return known == Standing::convincing || is_withheld(known);
+    return known == Standing::convincing || known == Standing::reading || is_withheld(known);
   };
   std::vector<size_t> positions;
   for (size_t i = 0; i < findings.size(); ++i) {

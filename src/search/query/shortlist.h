@@ -32,6 +32,10 @@ class Shortlist {
   std::vector<dht::Key> worth_reading(std::span<const Candidate> candidates, std::span<const Findings> findings) const;
   // Images that lack votes, but may be copies that hide each other. They count as probed from then on.
   std::vector<dht::Key> take_probes(std::span<const Findings> findings);
+  // Until then a probe may be dismissed by a sample, and its image stays unread.
+  bool has_probe_paid() const { return earned_probes() > 0; }
+  // Whether the reads under way all but surely fill the results.
+  bool expects_enough(std::span<const Candidate> candidates) const;
   bool has_enough() const { return count(Standing::convincing) >= wanted_results_; }
   // Takes the convincing images that are not among `copies`, which is sorted, for overlays. Returns whether there are
   // any.
@@ -57,11 +61,12 @@ class Shortlist {
     size_t places = 0;
   };
 
-  // The positions of lookups whose hits are taken up by copies, or by images that cannot be returned, while results
-  // are still lacking: others may hide behind those hits.
+  // The positions of lookups whose hits are taken up by copies, by images that cannot be returned, or by ones that are
+  // being read, while results are still lacking: others may hide behind those hits.
   std::vector<size_t> crowded_lookups(std::span<const Findings> findings) const;
   // For the images that may become results, and for the reads of one round.
   size_t places() const;
+  size_t earned_probes() const;
   Reach reach(std::span<const Candidate> candidates, std::span<const Findings> findings) const;
 
   size_t wanted_results_;

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <boost/sort/pdqsort/pdqsort.hpp>
-#include <map>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <ranges>
 #include <tuple>
 
@@ -118,9 +118,8 @@ void Findings::add(std::span<const storage::Hit> more, uint16_t their_background
 
 bool Findings::may_hide_matches() const { return full() && static_cast<float>(hits.back().distance) < kFarthestMatch; }
 
-bool Findings::is_all_near() const {
-  return may_hide_matches() && !on_overlay &&
-         static_cast<float>(hits.back().distance) < kNearShareOfBackground * static_cast<float>(background);
+uint16_t Findings::limit_of_near() const {
+  return static_cast<uint16_t>(std::min(kFarthestMatch, kNearShareOfBackground * static_cast<float>(background + 1)));
 }
 
 float Findings::distinction(const storage::Hit& hit) const {
@@ -159,7 +158,7 @@ std::vector<Candidate> count_votes(std::span<const Findings> findings, std::span
 }
 
 std::vector<Recurrence> count_recurrences(std::span<const Findings> findings) {
-  std::map<dht::Key, size_t> lookups;
+  boost::unordered_flat_map<dht::Key, size_t, std::hash<dht::Key>> lookups(4 * findings.size());
   for (const Findings& found : findings | std::views::filter(&Findings::is_all_near)) {
     for (const storage::Hit& hit : found.hits) {
       ++lookups[hit.image];
@@ -170,8 +169,9 @@ std::vector<Recurrence> count_recurrences(std::span<const Findings> findings) {
   for (const auto& [image, count] : lookups) {
     recurrences.push_back({image, count});
   }
-  std::ranges::sort(recurrences, std::greater(),
-                    [](const Recurrence& one) { return std::pair(one.lookups, one.image); });
+  boost::sort::pdqsort_branchless(recurrences.begin(), recurrences.end(), [](const Recurrence& a, const Recurrence& b) {
+    return a.lookups == b.lookups ? a.image > b.image : a.lookups > b.lookups;
+  });
   return recurrences;
 }
 

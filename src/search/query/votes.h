@@ -29,7 +29,8 @@ struct Findings {
   bool may_hide_matches() const;
   // Whether all the hits are far nearer than the background, so that they may be copies which keep each other from
   // standing out.
-  bool is_all_near() const;
+  bool is_all_near() const { return full() && !on_overlay && hits.back().distance < limit_of_near(); }
+  uint16_t limit_of_near() const;
   // From 0 to 1: how far the hit stands out from the last one. Unrelated images give about 0.1.
   float distinction(const storage::Hit& hit) const;
   // From 0 to 1: how much nearer the hit is than unrelated postings tend to come, whatever the other hits.

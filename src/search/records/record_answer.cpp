@@ -6,6 +6,7 @@
 #include "search/records/own_listing.h"
 #include "search/records/statement.h"
 #include "search/records/stored_record.h"
+#include "vision/centres.h"
 
 namespace mosaic::search {
 
@@ -141,6 +142,23 @@ void count_listings(const StoredRecord& record, wire::RecordAnswer& answer) {
   answer.set_has_uncounted_listings(record.is_sample);
 }
 
+// A malformed body counts as having it, so that the asker learns of it.
+bool has_the_sample(std::string_view stored, const layout::Summary& summary, const wire::RecordQuestion& question) {
+  const std::optional<Body> body = question.sample().empty() ? std::nullopt : layout::parse_body(stored, summary);
+  if (!body || body->codes.empty()) {
+    return true;
+  }
+  ByteReader codes(question.sample());
+  const auto limits =
+      std::span(question.sample_limits().data(),
+                std::min<size_t>(question.sample_limits_size(), question.sample().size() / sizeof(vision::Code)));
+  size_t found = 0;
+  for (const uint32_t limit : limits) {
+    found += vision::nearest(codes.read<vision::Code>(), body->codes).distance < limit ? 1 : 0;
+  }
+  return 4 * found >= limits.size();
+}
+
 void describe_live(storage::DiskStore& store, const StoredRecord& record, const Shown& shown,
                    const wire::RecordQuestion& question, wire::RecordAnswer& answer) {
   answer.set_key(static_cast<uint64_t>(record.id.key));
@@ -167,7 +185,9 @@ void describe_live(storage::DiskStore& store, const StoredRecord& record, const 
   if (question.body()) {
     std::optional<storage::StoredValue> body =
         store.get(record.id.key, layout::part_name(layout::kBodyKind, record.id));
-    answer.set_body(body ? std::move(body->value) : "");
+    if (!body || has_the_sample(body->value, *record.summary, question)) {
+      answer.set_body(body ? std::move(body->value) : "");
+    }
   } else if (question.thumbnail()) {
     answer.set_thumbnail(find_thumbnail(store, record, question));
   }

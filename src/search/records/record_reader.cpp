@@ -37,6 +37,10 @@ std::string encode_question(const RecordQuery& query) {
     question.set_after(*query.after);
     question.set_one_of_each(query.one_of_each);
   }
+  if (!query.sample.codes.empty()) {
+    question.set_sample(std::string(bytes_of_all(std::span(query.sample.codes))));
+    question.mutable_sample_limits()->Assign(query.sample.limits.begin(), query.sample.limits.end());
+  }
   return question.SerializeAsString();
 }
 

@@ -13,6 +13,12 @@ namespace mosaic::search {
 
 inline constexpr dht::ServiceId kRecordService{16};
 
+// Codes that a copy of some picture would have too, each with the squared distance below which it would.
+struct CodeSample {
+  std::vector<vision::Code> codes;
+  std::vector<uint16_t> limits;
+};
+
 struct RecordQuery {
   // What to send besides the listings and the size: a body is about 21 KB, and a thumbnail up to 16 KB. A filed
   // body comes with the filing of its postings.
@@ -30,6 +36,8 @@ struct RecordQuery {
   std::optional<std::string> after;
   // The pages have only one listing of each publisher.
   bool one_of_each = false;
+  // The body comes only if it has a quarter of these.
+  CodeSample sample{};
 
   static RecordQuery of(ImageId id, Extra extra = Extra::none) {
     return {.key = id.key, .tail = id.tail, .extra = extra};

@@ -3,7 +3,6 @@
 
 #include <cmath>
 
-#include "search/query/closer_look.h"
 #include "search/query/pruning.h"
 #include "tests/simulator/simulation.h"
 #include "tests/vision/made_up_descriptors.h"
@@ -457,10 +456,7 @@ TEST_F(Searching, AnImageThatIsOnlyPartOfThePictureObeysTheLeastScore) {
   publish(original);
   const auto results_from = [&](double min_score) {
     const vision::Features part{.descriptors = original, .area = {.width = 0.5, .height = 0.5}};
-    return simulation.world
-        .run(search::search_with_views(&simulation.cluster.peer(0).host.runtime().clock, &node().searcher(),
-                                       {.image = part, .options = {.min_score = min_score}}))
-        ->results.size();
+    return ask({.image = part, .options = {.min_score = min_score}}, 0)->results.size();
   };
   EXPECT_EQ(results_from(0.9), 1);
   EXPECT_EQ(results_from(1), 0);
@@ -476,6 +472,86 @@ TEST_F(Searching, RefusesOptionsOutOfRange) {
                                   {.region = search::Region{.x = 0.5, .width = 1, .height = 1}}}) {
     EXPECT_EQ(ask(original, options).failure().kind, Kind::bad_request);
   }
+}
+
+class SearchingFromAfar : public Searching {
+ protected:
+  static constexpr Duration kRoundTrip = 20ms;
+
+  SearchingFromAfar() : Searching(16) {}
+
+  // In units of a read that follows no other, whatever a holder must do before it answers one.
+  void expect_two_rounds(const search::Query& query, size_t results) {
+    simulation.require_settling();
+    simulation.world.fabric().set_links([](Address, Address) { return simulated::Link{.delay = kRoundTrip / 2}; });
+    simulation.run_for(20s);
+    for (size_t via = 0; via < 8; ++via) {
+      const Clock& clock = simulation.cluster.peer(via).host.clock();
+      const Time began = clock.now();
+      EXPECT_TRUE(ask(fresh(100), {}, via)->results.empty());
+      const Duration round = clock.now() - began;
+      const SearchAnswer answer = *ask(query, via);
+      EXPECT_FALSE(answer.partial());
+      EXPECT_EQ(answer.results.size(), results);
+      EXPECT_LT(clock.now() - began - round, round * 5 / 2) << via;
+    }
+  }
+
+  // Each of its descriptors is faintly in eight images, which are copies of nothing.
+  Descriptors common_texture() {
+    Descriptors texture = fresh(80);
+    for (size_t i = 0; i < 8 * texture.size(); ++i) {
+      publish(vision::joined(vision::edited({texture[i % texture.size()]}, 12, 0, random), fresh(1)));
+    }
+    return texture;
+  }
+};
+
+TEST_F(SearchingFromAfar, ProbesTravelWithTheCandidates) {
+  const Descriptors texture = common_texture();
+  publish(copy_of(original));
+  expect_two_rounds({.image = vision::Features{.descriptors = vision::joined(original, texture)}, .options = {.max_words = 180, .min_score = 0.5}}, 1);
+  EXPECT_GE(node(2).searcher().candidates_read(), 3);
+}
+
+TEST_F(SearchingFromAfar, SoDoTheLookupsBehindAFewCopies) {
+  for (int i = 0; i < 4; ++i) {
+    publish(vision::edited(original, 3, 0, random));
+  }
+  expect_two_rounds({.image = vision::Features{.descriptors = original}}, 4);
+}
+
+TEST_F(SearchingFromAfar, AllViewsOfACollageShareThoseRounds) {
+  vision::Features collage{.descriptors = original};
+  for (int i = 0; i < 16; ++i) {
+    vision::Features panel{.descriptors = fresh(60), .width = 400, .height = 400};
+    while (panel.keypoints.size() < panel.descriptors.size()) {
+      panel.keypoints.push_back({static_cast<uint16_t>(random()), static_cast<uint16_t>(random()), 160, 0});
+    }
+    publish(panel);
+    panel.descriptors = vision::edited(panel.descriptors, 3, 0, random);
+    collage.views.push_back({vision::View::Kind::part, std::move(panel)});
+  }
+  expect_two_rounds({.image = collage, .options = {.k = 20}}, 16);
+}
+
+TEST_F(SearchingFromAfar, FaintCopiesOfAPartAreFoundBesideATexture) {
+  const Descriptors texture = common_texture();
+  for (int i = 0; i < 100; ++i) {
+    publish(vision::edited(original, 15, 0, random));
+  }
+  EXPECT_EQ(ids_for(vision::joined(original, texture), {.min_score = 0.5}).size(), 10);
+}
+
+TEST_F(Searching, AHolderSendsAProbedBodyOnlyIfItHasAQuarterOfTheSample) {
+  search::RecordQuery query = search::RecordQuery::of(publish(original), search::RecordQuery::Extra::body);
+  const auto codes_sent = [&](ptrdiff_t own) {
+    const Descriptors sample = vision::joined(vision::edited({original.begin(), original.begin() + own}, 5, 0, random), fresh(12 - own));
+    query.sample = {vision::codes_of(sample), std::vector<uint16_t>(sample.size(), 400)};
+    return simulation.world.run(node().records().read(query, soon())).value_or(search::Record()).body.codes.size();
+  };
+  EXPECT_EQ(codes_sent(2), 0);
+  EXPECT_EQ(codes_sent(3), original.size());
 }
 
 // Its words never split, so one list holds every posting of the common descriptor.

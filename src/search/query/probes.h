@@ -1,0 +1,33 @@
+// Most images that a search probes only share some texture with the query. Their holders can tell that from a few of
+// the query's codes, and then send one datagram in the place of seventeen. See journal/two-rounds.md.
+#pragma once
+
+#include <span>
+
+#include "search/query/votes.h"
+#include "search/records/record_reader.h"
+
+namespace mosaic::search {
+
+class ProbeSamples {
+ public:
+  // Both must outlive this. `codes` are the query's.
+  ProbeSamples(std::span<const Findings> findings, std::span<const vision::Code> codes);
+
+  // Codes whose lookups were full of other images, behind which this one hides if it is a copy. None if its own hits
+  // are reason enough to read it.
+  CodeSample sample_for(dht::Key image) const;
+
+ private:
+  struct FullLookup {
+    const Findings* found = nullptr;
+    // From its code to the nearest other one of the query.
+    uint32_t isolation = 0;
+  };
+
+  std::span<const vision::Code> codes_;
+  // Those that are all near. The least like a texture come first.
+  std::vector<FullLookup> lookups_;
+};
+
+}  // namespace mosaic::search
