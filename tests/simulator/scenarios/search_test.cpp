@@ -388,7 +388,8 @@ TEST_F(Searching, LeftoverPostingsHideNoLiveCopyAndAreErased) {
     values.push_back({.code = code});
   }
   for (const ImageId id : removed) {
-    ASSERT_TRUE(simulation.world.run(node().index().save(id.key, dht::Version{1}, values, {}, {.deadline = soon()})));
+    ASSERT_TRUE(simulation.world.run(
+        node().index().save(id.key, dht::Version{1}, values, {}, {.deadline = soon(), .background = true})));
   }
   simulation.require_settling();
   const auto postings = [&] { return node().store().totals().postings; };
@@ -510,7 +511,9 @@ class SearchingFromAfar : public Searching {
 TEST_F(SearchingFromAfar, ProbesTravelWithTheCandidates) {
   const Descriptors texture = common_texture();
   publish(copy_of(original));
-  expect_two_rounds({.image = vision::Features{.descriptors = vision::joined(original, texture)}, .options = {.max_words = 180, .min_score = 0.5}}, 1);
+  expect_two_rounds({.image = vision::Features{.descriptors = vision::joined(original, texture)},
+                     .options = {.max_words = 180, .min_score = 0.5}},
+                    1);
   EXPECT_GE(node(2).searcher().candidates_read(), 3);
 }
 
@@ -546,7 +549,8 @@ TEST_F(SearchingFromAfar, FaintCopiesOfAPartAreFoundBesideATexture) {
 TEST_F(Searching, AHolderSendsAProbedBodyOnlyIfItHasAQuarterOfTheSample) {
   search::RecordQuery query = search::RecordQuery::of(publish(original), search::RecordQuery::Extra::body);
   const auto codes_sent = [&](ptrdiff_t own) {
-    const Descriptors sample = vision::joined(vision::edited({original.begin(), original.begin() + own}, 5, 0, random), fresh(12 - own));
+    const Descriptors sample =
+        vision::joined(vision::edited({original.begin(), original.begin() + own}, 5, 0, random), fresh(12 - own));
     query.sample = {vision::codes_of(sample), std::vector<uint16_t>(sample.size(), 400)};
     return simulation.world.run(node().records().read(query, soon())).value_or(search::Record()).body.codes.size();
   };
