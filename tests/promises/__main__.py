@@ -14,10 +14,12 @@ from .machine_faults import MACHINES, MachineFaults
 from .merge_faults import MergeFaults
 from .processes import Processes
 from .record import read_record
+from .region_faults import MACHINES_IN_REGIONS, RegionFaults
 from .report import report
 from .runs import RECORD_FILE, record_network, run_with_faults
 
 LONG_SIZES = ((3, 3), (5, 5), (12, 6), (32, 16), (104, 13))  # peers, machines
+FAULTS_OF_COMMAND: dict[str, type[Faults]] = {"machines": MachineFaults, "regions": RegionFaults}
 
 
 def _parse() -> argparse.Namespace:
@@ -31,15 +33,18 @@ def _parse() -> argparse.Namespace:
     machines = commands.add_parser("machines", help="ten namespaces with disks in two regions, and faults of machines")
     machines.add_argument("--peers", type=int, default=20)
     machines.set_defaults(machines=MACHINES, partitions=True, disks=True, upgrade_from=None)
+    regions = commands.add_parser("regions", help="twelve namespaces in three regions, which freeze, sleep and die")
+    regions.add_argument("--peers", type=int, default=24)
+    regions.set_defaults(machines=MACHINES_IN_REGIONS, partitions=True, disks=False, upgrade_from=None)
     record = commands.add_parser("record", help="load a new network that runs elsewhere, and judge")
     record.add_argument("--peer", nargs="+", required=True, metavar="HOST:PORT", help="every peer's HTTP address")
     record.add_argument("--token-file", type=Path, required=True)
     record.add_argument("--seconds", type=float, default=300, help="faults must be over by then")
-    for command in (run, long, machines, record):
+    for command in (run, long, machines, regions, record):
         command.add_argument("--dir", type=Path, required=True, help="a new folder, for the record and the logs")
         command.add_argument("--seed", type=int, default=1, help="decides the images and the faults, not the timing")
         command.add_argument("--rate", type=float, default=60, help="stories a second, of about 3 requests each")
-    for command in (run, long, machines):
+    for command in (run, long, machines, regions):
         command.add_argument("--rounds", type=int, default=1, help="how often each fault is applied")
         command.add_argument("--faults", nargs="+", default=[], help="names from README.md (default: all)")
     for command in (run, long):
@@ -95,7 +100,7 @@ def main() -> bool:
         machines = options.machines or options.peers
         hosts = Namespaces(machines) if options.partitions or options.disks else Loopback()
         network = Processes(options.dir.resolve(), machines, hosts, options.disks, options.upgrade_from)
-        kind = MachineFaults if options.command == "machines" else MergeFaults if options.wide else Faults
+        kind = FAULTS_OF_COMMAND.get(options.command) or (MergeFaults if options.wide else Faults)
         run_with_faults(network, options.peers, options.seed, options.rate, options.rounds, options.faults, kind)
     else:
         token = options.token_file.read_text().strip()

@@ -125,6 +125,7 @@ class Processes:
         self.peers: list[Process] = []
         self.invite = ""
         self.options_on: Callable[[int], Sequence[str]] = lambda machine: ()
+        self.launcher_on: Callable[[int], list[str]] = lambda machine: []
         self.token = secrets.token_hex(16)
         self._started = 0
         (folder / "token").touch(0o600)
@@ -173,6 +174,7 @@ class Processes:
         self.peers.append(Process(self.folder, disk, self._started, machine, publisher, self.hosts))
         self.peers[-1].program = program
         self.peers[-1].options = self.options_on(machine)
+        self.peers[-1].launcher += self.launcher_on(machine)
         self._started += 1
         return self.peers[-1]
 
