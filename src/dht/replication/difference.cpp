@@ -1,134 +1,228 @@
 #include "dht/replication/difference.h"
 
 #include <algorithm>
+#include <deque>
 
 #include "dht/common_wire.h"
-#include "runtime/hash.h"
+#include "dht/replication/stretch.h"
+#include "dht/replication/supplier.h"
 
 namespace mosaic::dht {
 namespace {
 
-// Each bounds how long one step keeps a peer's thread from searches.
-constexpr size_t kStretchEntries = 1024;
-constexpr size_t kStretchBytes = size_t{512} * 1024;
-constexpr size_t kPageBytes = size_t{64} * 1024;
 constexpr int kMaxBatchesNamed = 2048;
-constexpr size_t kMaxStretches = 64;
+// Outlines double in length up to this many stretches, which last for two round trips at the repair rate over 150 ms.
+constexpr size_t kLongestOutline = 256;
+constexpr size_t kFirstOutline = 16;
 // Nothing waits for a comparison between serving holders, so it reads in short bursts.
-constexpr size_t kStretchesOfAComparison = 2;
+constexpr size_t kOutlineOfAComparison = 4;
+// How far a pull goes on beyond a page that is overdue.
+constexpr size_t kMostBegun = 2048;
+constexpr size_t kOwnBytesAtOnce = size_t{512} * 1024;
 constexpr size_t kBytesBetweenSyncs = size_t{4} << 20;
-constexpr size_t kCostOfMoving = 4;
-constexpr Duration kQueueWorthSparing = 100us;
 constexpr Duration kPageTimeout = 4s;
-
-// Stands for the entry where copies are compared. The value follows from the rest.
-uint64_t hash_of(const Entry& entry) {
-  return hash64(entry.name, hash64(bytes_of(entry.version), static_cast<uint64_t>(entry.key)));
-}
-
-// Visits the entries between `from` and the request's end, for at most that many stretches, and until `visit` returns
-// false. Returns where it stopped, if that was before the end.
-std::optional<wire::Position> walk(Store& store, const wire::DifferenceRequest& request, const wire::Position& from,
-                                   size_t stretches, const Store::Visitor& visit) {
-  const std::tuple end(Key{request.until().key()}, std::string_view(request.until().name()));
-  std::optional<wire::Position> next;
-  size_t entries = 0;
-  size_t bytes = 0;
-  store.scan(Key{from.key()}, from.name(), from_wire(request.at().range()).last(), [&](const Entry& entry) {
-    if (request.has_until() && std::tuple(entry.key, entry.name) >= end) {
-      return false;
-    }
-    if (entries++ == stretches * kStretchEntries || bytes >= stretches * kStretchBytes || !visit(entry)) {
-      next.emplace().set_key(static_cast<uint64_t>(entry.key));
-      next->set_name(std::string(entry.name));
-    }
-    bytes += entry.name.size() + entry.value.size();
-    return !next;
-  });
-  return next;
-}
-
-void find_missing(Store& store, const wire::DifferenceRequest& request, wire::DifferenceReply& reply) {
-  std::vector<uint64_t> held;
-  for (ByteReader reader(request.hashes()); !reader.done();) {
-    held.push_back(reader.read<uint64_t>());
-  }
-  std::ranges::sort(held);
-  Batch missing;
-  const std::optional<wire::Position> next = walk(store, request, request.from(), 2, [&](const Entry& entry) {
-    const bool has_room = missing.bytes().size() < kPageBytes;
-    if (has_room && !std::ranges::binary_search(held, hash_of(entry))) {
-      missing.add(entry);
-    }
-    return has_room;
-  });
-  if (next) {
-    *reply.mutable_resume() = *next;
-  }
-  reply.set_entries(missing.bytes());
-}
-
-// A range that keeps all its copies is only being moved for balance, and searches should not notice that. A peer that
-// is leaving has reported itself gone.
-bool can_wait(const Config& config, const Directory& directory) {
-  const size_t staying = std::ranges::count_if(config.members, [&](const Member& member) {
-    return member.role == Role::serving && !directory.is_gone(member.peer.id);
-  });
-  return staying >= kHolders;
-}
+constexpr Duration kWindowKeptFor = 10s;
+// Rests are short, and a timer that is late must not lengthen them all.
+constexpr Duration kRestMadeUpFor = 10ms;
 
 }  // namespace
 
-Difference::Difference(Context& context, Replicas& replicas) : context_(context), replicas_(replicas) {
-  context_.rpc.answer<wire::DifferenceRequest>(
-      method::kDifference, tasks_,
-      [this](transport::Contact /*from*/, wire::DifferenceRequest request) { return answer(std::move(request)); });
-  context_.rpc.serve(method::kRecent, [this](const transport::Request& request) {
-    if (wire::RecentRequest asked; asked.ParseFromString(request.body)) {
-      request.reply(answer(asked).SerializeAsString());
+// One call of `pull`.
+class Difference::Pull {
+ public:
+  Pull(Difference& owner, Config config, const std::vector<transport::Contact>& sources)
+      : owner_(owner), context_(owner.context_), config_(std::move(config)) {
+    std::ranges::transform(sources, std::back_inserter(sources_), [](transport::Contact one) { return Source{one}; });
+  }
+
+  Task<std::optional<DiskRead>> run(wire::Position* cursor) {
+    // A small range needs no outline.
+    Piece whole{{config_.range, *cursor}};
+    if (!co_await fetch_page(&sources_.front(), &whole, read(whole), kMaxPageBytes, nullptr)) {
+      co_return std::nullopt;
     }
-  });
-}
-
-Task<Difference::Span> Difference::read(wire::DifferenceRequest request) {
-  Span span{.next = request.from()};
-  for (size_t done = 0; done < std::clamp<size_t>(request.stretches(), 1, kMaxStretches) && span.next; ++done) {
-    if (done > 0) {
-      co_await Sleep(context_.clock(), 0s);
+    *cursor = whole.stretch.from;
+    unoutlined_ = whole.is_done ? std::nullopt : std::optional(*cursor);
+    while (unoutlined_ || !pieces_.empty()) {
+      const Replica* replica = owner_.admitted_in(config_);
+      if (replica == nullptr || first_source() == nullptr) {
+        co_return std::nullopt;
+      }
+      co_await step(replica->is_whole() ? kOutlineOfAComparison : kLongestOutline);
+      for (; !pieces_.empty() && pieces_.front().is_done; pieces_.pop_front()) {
+        *cursor = pieces_.front().stretch.until.value_or(*cursor);
+      }
     }
-    span.next = walk(context_.store, request, *span.next, 1, [&](const Entry& entry) {
-      const uint64_t hash = hash_of(entry);
-      span.digest += hash;
-      span.bytes += entry.name.size() + entry.value.size();
-      span.hashes += request.stretches() == 0 ? bytes_of(hash) : std::string_view();
-      return true;
-    });
+    co_return DiskRead{sources_.front().run.value_or(PeerInfo{}), is_intact_};
   }
-  co_return span;
-}
 
-Duration Difference::rest_after_reading(const Replica& replica, size_t bytes) {
-  if (!replica.is_whole() && replica.config().count(Role::serving) < kMinCopies) {
-    return 0s;
-  }
-  const Time now = context_.now();
-  const size_t cost = bytes * (replica.is_whole() ? kCostOfMoving : 1);
-  read_until_ = std::max(read_until_, now) + (Duration(1s) * cost / context_.options.repair_bytes_per_second);
-  return bytes > 0 ? read_until_ - now : 0s;
-}
+ private:
+  struct Source {
+    transport::Contact contact;
+    // It must be the same throughout, or half of a disk could pass for all of it.
+    std::optional<PeerInfo> run = std::nullopt;
+    bool has_failed = false;
+  };
+  struct Piece {
+    // What is left of it.
+    Stretch stretch;
+    // Of a source's entries in all of it.
+    std::optional<uint64_t> digest = std::nullopt;
+    bool is_done = false;
+  };
 
-Replica* Difference::take(const Config& config, transport::Contact from, wire::Verdict verdict, std::string entries) {
-  const Epoch admitted = config.members[*config.place_of(context_.self.incarnation)].admitted;
-  Replica* replica = replicas_.containing(config.range.first);
-  if (replica->config().range != config.range || !replica->holds() || replica->me()->admitted != admitted) {
-    return nullptr;
+  Source* first_source() {
+    const auto found = std::ranges::find(sources_, false, &Source::has_failed);
+    return found == sources_.end() ? nullptr : &*found;
   }
-  if (verdict == wire::BEHIND && !replica->outdated()) {
-    replicas_.teach(from, *replica);
+
+  Source* soonest_free() {
+    Source* soonest = first_source();
+    if (is_only_moving(owner_.admitted_in(config_)->config(), context_.directory)) {
+      return soonest;
+    }
+    for (Source& source : sources_) {
+      soonest = !source.has_failed && window_of(source).free_at() < window_of(*soonest).free_at() ? &source : soonest;
+    }
+    return soonest;
   }
-  bytes_received_ += entries.size();
-  const std::optional<Batch> batch = Batch::parse(std::move(entries));
-  return verdict == wire::GRANTED && batch && replicas_.store(*replica, *batch) ? replica : nullptr;
+
+  PageWindow& window_of(const Source& source) { return owner_.windows_[source.contact.address]; }
+
+  // Begins one more piece, or waits for a reason to try again.
+  Task<> step(size_t longest_outline) {
+    outline_length_ = std::min(outline_length_, longest_outline);
+    if (unoutlined_ && outlining_.size() == 0 && waiting_.size() <= outline_length_ && pieces_.size() < kMostBegun) {
+      outlining_.spawn(outline(first_source(), *unoutlined_));
+    }
+    Source* source = soonest_free();
+    if (const Time free_at = waiting_.empty() ? Time::max() : window_of(*source).free_at(); free_at > context_.now()) {
+      co_await owner_.any_answer(free_at);
+      co_return;
+    }
+    Piece* piece = waiting_.front();
+    waiting_.pop_front();
+    Summary own = read(*piece);
+    piece->is_done = !own.next && own.digest == piece->digest;
+    if (!piece->is_done) {
+      fetching_.spawn(fetch(source, piece, std::move(own)));
+    }
+    co_await Sleep(context_.clock(), std::max<Duration>(rest_until_ - context_.now(), 0s));
+    // Syncing as we go keeps the store's memory, and the next writer's sync, small.
+    if (unsynced_bytes_ >= kBytesBetweenSyncs) {
+      unsynced_bytes_ = 0;
+      if (syncing_) {
+        co_await *syncing_;
+      }
+      syncing_.emplace(context_.store.sync());
+    }
+  }
+
+  Summary read(const Piece& piece) {
+    Summary own = summarize(context_.store, piece.stretch, kOwnBytesAtOnce);
+    rest_until_ = owner_.pay_for_reading(config_, own.bytes);
+    return own;
+  }
+
+  Task<> outline(Source* source, wire::Position from) {
+    wire::DifferenceRequest request;
+    *request.mutable_from() = from;
+    request.set_stretches(outline_length_);
+    const std::optional<wire::DifferenceReply> reply = co_await ask(source, std::move(request), nullptr);
+    source->has_failed |= !reply || reply->outline().empty();
+    for (int place = 0; reply && place < reply->outline_size(); ++place) {
+      const wire::DifferenceReply::Stretch& told = reply->outline(place);
+      unoutlined_ = told.has_until() ? std::optional(told.until()) : std::nullopt;
+      pieces_.push_back({{config_.range, std::exchange(from, told.until()), unoutlined_}, told.digest()});
+      waiting_.push_back(&pieces_.back());
+    }
+    outline_length_ *= 2;
+    owner_.wake_pulls();
+  }
+
+  Task<> fetch(Source* source, Piece* piece, Summary own) {
+    const size_t bytes = window_of(*source).begin(context_.now());
+    // The pull may end at any wait.
+    const auto end = [owner = &owner_, bytes](PageWindow* used) {
+      used->end(bytes);
+      owner->wake_pulls();
+    };
+    const std::unique_ptr<PageWindow, decltype(end)> window(&window_of(*source), end);
+    piece->digest.reset();
+    co_await fetch_page(source, piece, std::move(own), bytes, window.get());
+    if (!piece->is_done) {
+      waiting_.push_front(piece);
+    }
+  }
+
+  Task<bool> fetch_page(Source* source, Piece* piece, Summary own, size_t bytes, PageWindow* window) {
+    wire::DifferenceRequest request;
+    *request.mutable_from() = piece->stretch.from;
+    if (const std::optional<wire::Position>& until = own.next ? own.next : piece->stretch.until) {
+      *request.mutable_until() = *until;
+    }
+    request.set_page_bytes(bytes);
+    request.set_hashes(std::move(own.hashes));
+    const std::optional<wire::DifferenceReply> reply = co_await ask(source, std::move(request), window);
+    if (!reply) {
+      co_return false;
+    }
+    const std::optional<wire::Position> rest = reply->has_resume() ? reply->resume() : own.next;
+    piece->stretch.from = rest.value_or(piece->stretch.from);
+    piece->is_done = !rest;
+    co_return true;
+  }
+
+  // Stores the reply's entries. Nothing, and the source is asked no more, if that or anything else fails.
+  Task<std::optional<wire::DifferenceReply>> ask(Source* source, wire::DifferenceRequest request, PageWindow* window) {
+    *request.mutable_at() = range_epoch(config_);
+    request.set_history_since(config_.first_holder() == nullptr ? config_.history_since : 0);
+    const Time asked_at = context_.now();
+    auto reply =
+        co_await context_.rpc.ask<wire::DifferenceReply>(source->contact, method::kDifference, request, kPageTimeout);
+    if (reply) {
+      if (window != nullptr) {
+        window->measure(request.page_bytes(), context_.now() - asked_at, context_.rpc.queue_delay());
+      }
+      unsynced_bytes_ += reply->entries().size();
+      is_intact_ &= reply->intact();
+      source->run = source->run.value_or(from_wire(reply->source()));
+      if (owner_.take(config_, source->contact, reply->verdict(), std::move(*reply->mutable_entries())) &&
+          source->run == from_wire(reply->source())) {
+        co_return reply;
+      }
+    }
+    source->has_failed = true;
+    co_return std::nullopt;
+  }
+
+  Difference& owner_;
+  Context& context_;
+  const Config config_;
+  std::vector<Source> sources_;
+  // In order, from the first that is not done. The rest of the range has yet to be outlined.
+  std::deque<Piece> pieces_;
+  std::optional<wire::Position> unoutlined_;
+  // The pieces that are neither done nor being fetched.
+  std::deque<Piece*> waiting_;
+  size_t outline_length_ = kFirstOutline;
+  bool is_intact_ = true;
+  Time rest_until_{};
+  size_t unsynced_bytes_ = 0;
+  std::optional<Future<bool>> syncing_;
+  TaskScope outlining_;
+  TaskScope fetching_;
+};
+
+Task<std::optional<DiskRead>> Difference::pull(Config config, std::vector<transport::Contact> from,
+                                               wire::Position* cursor) {
+  std::erase_if(windows_,
+                [this](const auto& one) { return one.second.is_idle_since(context_.now() - kWindowKeptFor); });
+  wire::Position start;
+  wire::Position& at = cursor != nullptr ? *cursor : start;
+  at.set_key(std::max(at.key(), static_cast<uint64_t>(config.range.first)));
+  Pull pull(*this, std::move(config), from);
+  co_return co_await pull.run(&at);
 }
 
 Task<std::optional<wire::RecentReply>> Difference::pull_recent(Config config, transport::Contact from, Epoch since) {
@@ -142,7 +236,7 @@ Task<std::optional<wire::RecentReply>> Difference::pull_recent(Config config, tr
   }
   std::ranges::sort(*request.mutable_held());
   while (auto reply = co_await context_.rpc.ask<wire::RecentReply>(from, method::kRecent, request, kPageTimeout)) {
-    if (take(config, from, reply->verdict(), std::move(*reply->mutable_entries())) == nullptr) {
+    if (!take(config, from, reply->verdict(), std::move(*reply->mutable_entries()))) {
       break;
     }
     // A source that has restarted, or has forgotten a batch since the first page, says on the last that it lacks some.
@@ -154,140 +248,50 @@ Task<std::optional<wire::RecentReply>> Difference::pull_recent(Config config, tr
   co_return std::nullopt;
 }
 
-wire::RecentReply Difference::answer(const wire::RecentRequest& request) const {
-  wire::RecentReply reply;
-  const Range range = from_wire(request.at().range());
-  const Replica* replica = std::as_const(replicas_).containing(range.first);
-  // As in `may_supply`.
-  if (replica == nullptr || request.at().epoch() > replica->config().epoch) {
-    reply.set_verdict(wire::BEHIND);
-    return reply;
-  }
-  Batch page;
-  for (const RecentWrites::Write& write : replica->recent_writes().all()) {
-    if (write.number < request.from() || write.epoch < request.since() || write.epoch >= request.at().epoch() ||
-        std::ranges::binary_search(request.held(), write.hash())) {
-      continue;
-    }
-    // One batch can nearly fill a message.
-    if (!page.empty() && page.bytes().size() + write.batch.bytes().size() > kPageBytes) {
-      reply.set_resume(write.number);
-      break;
-    }
-    for (const Entry& entry : write.batch) {
-      if (range.contains(entry.key)) {
-        page.add(entry);
-      }
-    }
-  }
-  reply.set_entries(page.bytes());
-  reply.set_verdict(replica->holds() && replica->config().range == range ? wire::GRANTED : wire::REFUSED);
-  reply.set_complete(replica->recent_writes().has_all_after(request.since()));
-  reply.set_uneven(replica->recent_writes().overflowed());
-  return reply;
+Replica* Difference::admitted_in(const Config& config) {
+  const Epoch admitted = config.members[*config.place_of(context_.self.incarnation)].admitted;
+  Replica* replica = replicas_.containing(config.range.first);
+  return replica->config().range == config.range && replica->holds() && replica->me()->admitted == admitted ? replica
+                                                                                                            : nullptr;
 }
 
-Task<std::optional<DiskRead>> Difference::pull(Config config, std::vector<transport::Contact> from,
-                                               wire::Position* cursor) {
-  wire::Position start;
-  wire::Position& at = cursor != nullptr ? *cursor : start;
-  at.set_key(std::max(at.key(), static_cast<uint64_t>(config.range.first)));
-  wire::DifferenceRequest request;
-  *request.mutable_at() = range_epoch(config);
-  request.set_history_since(config.first_holder() == nullptr ? config.history_since : 0);
-  std::optional<PeerInfo> supplier;
-  size_t unsynced_bytes = 0;
-  while (true) {
-    *request.mutable_from() = at;
-    request.clear_until();
-    request.clear_held();
-    Span held = co_await read(request);
-    request.stretches() == 0 ? request.set_hashes(std::move(held.hashes)) : request.set_digest(held.digest);
-    if (held.next) {
-      *request.mutable_until() = *held.next;
-    }
-    auto reply =
-        co_await context_.rpc.ask<wire::DifferenceReply>(from.front(), method::kDifference, request, kPageTimeout);
-    if (!reply) {
-      co_return std::nullopt;
-    }
-    const PeerInfo answering = from_wire(reply->source());
-    const size_t bytes = reply->entries().size();
-    const Replica* replica = take(config, from.front(), reply->verdict(), std::move(*reply->mutable_entries()));
-    if (replica == nullptr || std::exchange(supplier, answering).value_or(answering) != answering) {
-      co_return std::nullopt;
-    }
-    if (from.size() > 1 && !can_wait(replica->config(), context_.directory)) {
-      std::ranges::rotate(from, from.begin() + 1);
-      supplier.reset();
-    }
-    unsynced_bytes += bytes;
-    const size_t most = replica->is_whole() ? kStretchesOfAComparison : kMaxStretches;
-    request.set_stretches(reply->differs() || bytes > 0 ? 0
-                                                        : std::clamp(size_t{2} * request.stretches(), size_t{1}, most));
-    // The source paces a full page, and the rest of the stretch is then described again.
-    const Duration rest = rest_after_reading(*replica, reply->has_resume() ? 0 : held.bytes);
-
-    if (reply->has_resume()) {
-      at = reply->resume();
-    } else if (!reply->differs() && held.next) {
-      at = *held.next;
-    } else if (!reply->differs()) {
-      co_return DiskRead{answering, reply->intact()};
-    }
-    if (rest > 0s) {
-      co_await Sleep(context_.clock(), rest);
-    }
-    // Syncing as we go keeps the store's memory, and the next writer's sync, small.
-    if (unsynced_bytes >= kBytesBetweenSyncs) {
-      unsynced_bytes = 0;
-      co_await context_.store.sync();
-    }
+bool Difference::take(const Config& config, transport::Contact from, wire::Verdict verdict, std::string entries) {
+  Replica* replica = admitted_in(config);
+  if (replica == nullptr) {
+    return false;
   }
+  if (verdict == wire::BEHIND && !replica->outdated()) {
+    replicas_.teach(from, *replica);
+  }
+  bytes_received_ += entries.size();
+  const std::optional<Batch> batch = Batch::parse(std::move(entries));
+  return verdict == wire::GRANTED && batch && replicas_.store(*replica, *batch);
 }
 
-wire::Verdict Difference::may_supply(const wire::DifferenceRequest& request) const {
-  const Range range = from_wire(request.at().range());
-  const Replica* replica = std::as_const(replicas_).containing(range.first);
-  // Until it knows the asker's epoch, this peer could still acknowledge a write that the asker never gets.
-  if (replica == nullptr || replica->config().epoch < request.at().epoch()) {
-    return wire::BEHIND;
-  }
-  // A disk that a newer history leaves out may have been emptied.
-  const bool has_data = request.history_since() == 0 ? replica->is_whole()
-                                                     : replica->config().history_since == request.history_since() &&
-                                                           replica->config().lists(context_.self);
-  return has_data && !replica->is_leftover() && replica->config().range == range ? wire::GRANTED : wire::REFUSED;
-}
-
-Task<wire::DifferenceReply> Difference::answer(wire::DifferenceRequest request) {
-  wire::DifferenceReply reply;
-  *reply.mutable_source() = to_wire(context_.self);
-  reply.set_verdict(may_supply(request));
-  if (reply.verdict() != wire::GRANTED) {
-    co_return reply;
-  }
-  if (request.has_hashes()) {
-    find_missing(context_.store, request, reply);
-  } else {
-    const Span held = co_await read(request);
-    reply.set_differs(held.next || held.digest != request.digest());
-  }
-  // Asked again, because the scan may have found damage, or the range may have been given up meanwhile.
-  reply.set_verdict(may_supply(request));
-  const Replica* replica = replicas_.containing(from_wire(request.at().range()).first);
-  reply.set_intact(replica->intact());
-
-  // A leaver's ranges keep all their copies meanwhile, so they hurry only for as long as searches do not queue here.
-  const bool gently =
-      can_wait(replica->config(), context_.directory) ||
-      (replica->config().count(Role::serving) >= kHolders && context_.rpc.queue_delay() > kQueueWorthSparing);
-  const size_t cost = reply.entries().size() * (gently ? kCostOfMoving : 1);
+Time Difference::pay_for_reading(const Config& config, size_t bytes) {
   const Time now = context_.now();
-  const Time send_at = std::max(paid_until_, now);
-  paid_until_ = send_at + (Duration(1s) * cost / context_.options.repair_bytes_per_second);
-  co_await Sleep(context_.clock(), send_at - now);
-  co_return reply;
+  const Replica* replica = admitted_in(config);
+  if (replica == nullptr || bytes == 0 ||
+      (!replica->is_whole() && replica->config().count(Role::serving) < kMinCopies)) {
+    return now;
+  }
+  const size_t cost = bytes * (replica->is_whole() ? kCostOfMoving : 1);
+  read_until_ =
+      std::max(read_until_, now - kRestMadeUpFor) + (Duration(1s) * cost / context_.options.repair_bytes_per_second);
+  return read_until_;
+}
+
+Task<> Difference::any_answer(Time until) {
+  const Promise<> woken = sleepers_.emplace_back(context_.clock());
+  Timer timer(context_.clock());
+  if (until != Time::max()) {
+    timer.set(until, [woken] { woken.set(); });
+  }
+  co_await woken.future();
+}
+
+void Difference::wake_pulls() {
+  std::ranges::for_each(std::exchange(sleepers_, {}), [](const Promise<>& sleeper) { sleeper.set(); });
 }
 
 }  // namespace mosaic::dht

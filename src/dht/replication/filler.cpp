@@ -7,8 +7,6 @@ namespace {
 
 constexpr Duration kFirstRetryPause = 100ms;
 constexpr Duration kLongestRetryPause = 2s;
-// The first try fails harmlessly if a source has yet to hear of the epoch.
-constexpr int kTriesWithAllSources = 2;
 constexpr Duration kEvenOutAfter = 1s;
 constexpr Duration kRoutineComparison = 6h;
 // A first holder that dies leaves writes half passed on. The wait lets its replacement fill first.
@@ -17,7 +15,11 @@ constexpr Duration kComparisonAfterCrash = 30s;
 }  // namespace
 
 Filler::Filler(Context& context, Replicas& replicas, std::function<void()> on_filled)
-    : context_(context), replicas_(replicas), on_filled_(std::move(on_filled)), difference_(context, replicas) {}
+    : context_(context),
+      replicas_(replicas),
+      on_filled_(std::move(on_filled)),
+      supplier_(context, replicas),
+      difference_(context, replicas) {}
 
 void Filler::epoch_changed(Replica& replica, const std::optional<Config>& earlier) {
   const Range range = replica.config().range;
@@ -96,10 +98,11 @@ Replica* Filler::filling(Range range, Epoch admitted) {
   return goes_on ? replica : nullptr;
 }
 
-std::vector<PeerInfo> Filler::sources_of(const Config& config) {
-  std::vector<PeerInfo> sources = config.peers(Role::serving);
+std::vector<transport::Contact> Filler::sources_of(const Config& config) {
+  std::vector<transport::Contact> sources;
+  std::ranges::transform(config.peers(Role::serving), std::back_inserter(sources), &PeerInfo::contact);
   std::ranges::shuffle(sources, context_.runtime.random);
-  std::ranges::partition(sources, [this](const PeerInfo& one) { return !context_.rpc.is_silent(one.address); });
+  std::ranges::partition(sources, [this](transport::Contact one) { return !context_.rpc.is_silent(one.address); });
   return sources;
 }
 
@@ -111,7 +114,6 @@ Task<> Filler::fill(Range range, Epoch admitted) {
   wire::Position cursor;
   std::vector<DiskRead> disks_read;
   Epoch disks_read_in = 0;
-  int tries = 0;
   while (const Replica* replica = filling(range, admitted)) {
     if (replica->is_leftover()) {
       co_await Sleep(context_.clock(), kFirstRetryPause);
@@ -128,13 +130,7 @@ Task<> Filler::fill(Range range, Epoch admitted) {
       }
       complete = co_await read_history(config, disks_read);
     } else {
-      std::vector<PeerInfo> sources = sources_of(config);
-      // One that cannot be reached spoils every pull that it is part of, so later tries do without the last few.
-      sources.resize(++tries > kTriesWithAllSources ? 1 + context_.runtime.random.below(sources.size())
-                                                    : sources.size());
-      std::vector<transport::Contact> contacts;
-      std::ranges::transform(sources, std::back_inserter(contacts), &PeerInfo::contact);
-      complete = (co_await difference_.pull(config, contacts, &cursor)).has_value();
+      complete = (co_await difference_.pull(config, sources_of(config), &cursor)).has_value();
     }
     if (complete && co_await context_.store.sync()) {
       if (Replica* filled = filling(range, admitted)) {

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "dht/replication/difference.h"
+#include "dht/replication/supplier.h"
 
 namespace mosaic::dht {
 
@@ -25,7 +26,7 @@ class Filler {
   Replica* filling(Range range, Epoch admitted);
   Task<> fill(Range range, Epoch admitted);
   // The serving holders in random order, with the silent ones last.
-  std::vector<PeerInfo> sources_of(const Config& config);
+  std::vector<transport::Contact> sources_of(const Config& config);
   // With no holder serving, this merges the disks that the history lists. `read` carries over between tries.
   Task<bool> read_history(Config config, std::vector<DiskRead>& read);
   // Whether the recent batches of a serving holder have made a returning holder's copy whole.
@@ -39,6 +40,7 @@ class Filler {
   Context& context_;
   Replicas& replicas_;
   std::function<void()> on_filled_;
+  Supplier supplier_;
   Difference difference_;
   // Former first holders, which may come back with writes that they never passed on.
   std::multimap<Key, PeerInfo> lost_first_holders_;
