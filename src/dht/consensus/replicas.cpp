@@ -257,21 +257,20 @@ void Replicas::tick() {
     }
     ask_if_rebuilt(replica);
     // Gossip may since have brought the route of an epoch in between, which would outrank the one published before it.
-    if (replica.leads()) {
+    if (replica.place() && !replica.outdated() && (replica.holds() || replica.me()->suspended)) {
       publish_route(replica);
     }
   }
 }
 
 void Replicas::publish_route(const Replica& replica) {
-  const Route route = replica.config().route();
-  // Epochs that change only fillers or witnesses are no news to readers, and gossip reaches every peer.
-  const std::optional<Route> known = context_.directory.route(route.range.first);
-  const bool is_news = !known || known->range != route.range || era_of(known->epoch) < era_of(route.epoch) ||
-                       !std::ranges::equal(known->holders, route.holders, {}, &PeerInfo::id, &PeerInfo::id);
-  if (is_news && !route.holders.empty()) {
-    context_.directory.learn(route);
+  std::vector<PeerId> expected_back;
+  for (const Member& member : replica.config().members) {
+    if (member.suspended || member.role == Role::filling) {
+      expected_back.push_back(member.peer.id);
+    }
   }
+  context_.directory.publish(replica.config().route(), expected_back);
 }
 
 Duration Replicas::time_to_keep_copy(const Config& config) const {

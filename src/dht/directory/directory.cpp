@@ -3,9 +3,12 @@
 #include <algorithm>
 #include <utility>
 
+#include "dht/config.h"
+#include "dht/era.h"
 #include "dht/routing.pb.h"
 #include "dht/routing_methods.h"
 #include "runtime/bytes.h"
+#include "runtime/hash.h"
 
 namespace mosaic::dht {
 namespace {
@@ -15,6 +18,29 @@ constexpr Duration kGapBetweenSearches = 250ms;
 constexpr size_t kMaxSearches = 4;
 // Keys with no route at all share a search if they are this close.
 constexpr uint8_t kUnroutedDepth = 4;
+// A change that has not passed by then, or by twice that for some ranges, is spread after all. The silent are replaced
+// sooner, even in a mass outage.
+constexpr Duration kPassesWithin = 2min;
+// Readers know only the gossiped holders, and need one to ask and one to hedge with.
+constexpr int kLeastThatServe = 2;
+
+std::vector<PeerId> ids_of(const std::vector<PeerInfo>& peers) {
+  std::vector<PeerId> ids(peers.size());
+  std::ranges::transform(peers, ids.begin(), &PeerInfo::id);
+  return ids;
+}
+
+// A newcomer that only stands in until the others are back is no news either.
+bool is_likely_to_pass(std::span<const PeerId> gossiped, std::span<const PeerId> serving,
+                       std::span<const PeerId> expected_back) {
+  const auto count_among = [&](std::span<const PeerId> some) {
+    return std::ranges::count_if(gossiped, [&](PeerId id) { return std::ranges::count(some, id) > 0; });
+  };
+  const auto still_serving = count_among(serving);
+  const auto away = count_among(expected_back);
+  return still_serving >= kLeastThatServe && still_serving + away == std::ssize(gossiped) &&
+         (away > 0 || serving.size() == gossiped.size());
+}
 
 }  // namespace
 
@@ -32,12 +58,33 @@ Directory::Directory(Runtime& runtime, transport::Rpc& rpc, Gossip& gossip, cons
 }
 
 void Directory::learn(const Route& route) {
-  std::vector<PeerId> ids(route.holders.size());
-  std::ranges::transform(route.holders, ids.begin(), &PeerInfo::id);
-  if (routes_.learn(route.range, route.epoch, ids)) {
+  if (routes_.learn(route.range, route.epoch, ids_of(route.holders))) {
     for (const PeerInfo& holder : route.holders) {
       peers_.mention(holder);
     }
+  }
+}
+
+bool Directory::is_large() const { return peer_count() >= kLeastPeersForTeams; }
+
+void Directory::publish(const Route& route, std::span<const PeerId> expected_back) {
+  if (route.holders.empty()) {
+    return;
+  }
+  const RouteRow* row = routes_.find(route.range.first);
+  if (row == nullptr || row->range() != route.range || era_of(row->epoch) < era_of(route.epoch)) {
+    learn(route);
+    return;
+  }
+  const std::vector<PeerId> serving = ids_of(route.holders);
+  bool is_news = !std::ranges::equal(routes_.holders(*row), serving);
+  if (is_large()) {
+    const Duration lasted = clock_.now() - live_routes_.hear(*row, route.epoch, serving).agreed_at;
+    const Duration patience = kPassesWithin + Duration(hash64(bytes_of(route.range.first)) % kPassesWithin.count());
+    is_news &= lasted >= patience || !is_likely_to_pass(routes_.holders(*row), serving, expected_back);
+  }
+  if (is_news) {
+    learn(route);
   }
 }
 
@@ -46,13 +93,17 @@ std::optional<Route> Directory::route(Key key) const {
   if (row == nullptr) {
     return std::nullopt;
   }
-  Route route{row->range(), row->epoch, {}};
+  const LiveRoutes::Entry* live = live_routes_.find(*row);
+  Route route{row->range(), live != nullptr ? live->epoch : row->epoch, {}};
   route.holders.reserve(row->holder_count);
-  for (const PeerId id : routes_.holders(*row)) {
+  std::vector<PeerInfo> out;
+  for (const PeerId id : live != nullptr ? live->holders : routes_.holders(*row)) {
     if (const PeerRow* holder = peers_.find(id)) {
-      route.holders.push_back(holder->info);
+      // The next in line has then most likely become the first holder. If not, it redirects.
+      (live == nullptr && is_large() && holder->is_out() ? out : route.holders).push_back(holder->info);
     }
   }
+  route.holders.insert(route.holders.end(), out.begin(), out.end());
   return route;
 }
 
@@ -97,6 +148,13 @@ std::string Directory::describe_route(Key key) const {
         description.add_peers(holder->fact());
       }
     }
+    if (const LiveRoutes::Entry* live = live_routes_.find(*row)) {
+      description.set_live_key(static_cast<uint64_t>(key));
+      description.set_live_epoch(live->epoch);
+      for (const PeerId id : live->holders) {
+        description.add_live_holders(static_cast<uint64_t>(id));
+      }
+    }
   }
   return description.SerializeAsString();
 }
@@ -107,6 +165,12 @@ void Directory::absorb(std::string_view description) {
       peers_.merge(peer);
     }
     routes_.merge(parsed.route());
+    if (const RouteRow* row = parsed.live_holders().empty() ? nullptr : routes_.find(Key{parsed.live_key()})) {
+      std::vector<PeerId> holders;
+      std::ranges::transform(parsed.live_holders(), std::back_inserter(holders),
+                             [](uint64_t id) { return PeerId{id}; });
+      live_routes_.hear(*row, parsed.live_epoch(), std::move(holders));
+    }
   }
 }
 
@@ -118,6 +182,11 @@ std::optional<PeerInfo> Directory::peer(PeerId id) const {
 bool Directory::is_gone(PeerId id) const {
   const PeerRow* row = peers_.find(id);
   return row != nullptr && row->gone();
+}
+
+bool Directory::is_out(PeerId id) const {
+  const PeerRow* row = peers_.find(id);
+  return row != nullptr && row->is_out();
 }
 
 std::vector<Directory::ListedPeer> Directory::list_peers(PeerId from, size_t count) const {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "dht/directory/address_book.h"
+#include "dht/directory/live_routes.h"
 #include "dht/directory/route_table.h"
 
 namespace mosaic::dht {
@@ -26,8 +27,11 @@ class Directory {
 
   // Keeps the route for the keys where it is the newest known, and spreads it. A repeat costs one table lookup.
   void learn(const Route& route);
+  // For a range's members, at each epoch and about once a second. In a large network it spreads no change that is
+  // likely to pass: one that only reorders the holders, or lacks some of those that are `expected_back`.
+  void publish(const Route& route, std::span<const PeerId> expected_back);
   // The newest route known for the key, with the newest known run of each holder. After a split its range may be wider
-  // than the true one.
+  // than the true one. In a large network it may have holders that are suspended, and then most likely at its end.
   std::optional<Route> route(Key key) const;
   bool has_routes() const { return routes_.rows().size() > 0; }
   bool covers_ring() const { return routes_.covers_ring(); }
@@ -46,6 +50,8 @@ class Directory {
   // The newest known run of a peer, even if it is gone. Clients are not listed.
   std::optional<PeerInfo> peer(PeerId id) const;
   bool is_gone(PeerId id) const;
+  // Whether it is gone without leaving, or slow, and so has probably been suspended.
+  bool is_out(PeerId id) const;
   // Spreads the news that this run has stopped or is leaving. A peer that is in fact alive contradicts it, unless it
   // reported itself.
   void report_gone(const PeerInfo& peer) { peers_.report_gone(peer); }
@@ -75,12 +81,15 @@ class Directory {
   const RouteTable& routes() const { return routes_; }
 
  private:
+  // Gossip then has a budget, which the suspensions of one partition would use up for minutes.
+  bool is_large() const;
   Task<> ask_for_route(PeerInfo peer, Key key);
 
   Clock& clock_;
   transport::Rpc& rpc_;
   PeerTable peers_;
   RouteTable routes_;
+  LiveRoutes live_routes_{clock_, routes_};
   AddressBook addresses_;
   // When each range's route was last asked for, if that was lately.
   std::map<Range, Time> searched_;

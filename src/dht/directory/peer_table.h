@@ -47,6 +47,8 @@ struct PeerRow {
   bool gone() const { return gone_at != 0; }
   // By its own word. Hearsay may come from a configuration that lay on a disk for months, so it only gives an address.
   bool alive() const { return stamp != 0 && !gone(); }
+  // See Directory::is_out.
+  bool is_out() const { return (gone() && !condition.leaving) || condition.slow; }
   RingOrder order() const { return {static_cast<uint64_t>(info.id), 0}; }
   std::string fact() const;
 };
@@ -67,6 +69,8 @@ class PeerTable : public Topic {
   void merge(std::string_view fact) override;
   void scan(Range places, const Visitor& visit) const override;
   void recall(Key place, const Visitor& visit) const override;
+  // Routes keep naming the holders that are out, so readers rely on these facts to avoid them.
+  bool is_urgent() const override { return true; }
 
   // Keeps an unknown peer's address until its own word arrives. Meanwhile it is neither counted nor spread.
   void mention(const PeerInfo& peer);
@@ -80,6 +84,7 @@ class PeerTable : public Topic {
   void forget_long_gone();
 
   const PeerInfo& self() const { return self_; }
+  bool is_client() const { return client_only_; }
   const OtherRun& other_run() const { return other_run_; }
   const PeerRow* find(PeerId id) const { return rows_.find({static_cast<uint64_t>(id), 0}); }
   const RingTable<PeerRow>& rows() const { return rows_; }
@@ -97,6 +102,9 @@ class PeerTable : public Topic {
   const std::set<PeerId>& owing_records() const { return owing_records_; }
   size_t machine_count() const { return machines_.size(); }
   size_t region_count() const { return alive_in_region_.size(); }
+  size_t count_in_region(uint32_t region) const {
+    return alive_in_region_.contains(region) ? alive_in_region_.at(region) : 0;
+  }
   // The peers of this machine.
   const Mates& mates() const { return mates_; }
   // The peer of that machine with the lowest address, or null.

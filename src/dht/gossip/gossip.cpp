@@ -51,6 +51,7 @@ class Gossip::Engine {
         timer_(runtime.clock) {}
 
   FactStore& facts() { return facts_; }
+  void limit_allowances(double share) { share_ = share; }
   bool caught_up() const { return caught_up_; }
   Duration unanswered_for() const { return now() - unanswered_since_.value_or(now()); }
 
@@ -69,6 +70,10 @@ class Gossip::Engine {
 
  private:
   Time now() const { return runtime_.clock.now(); }
+
+  uint32_t limited(uint32_t allowance) const {
+    return std::max<uint32_t>(1, static_cast<uint32_t>(share_ * allowance));
+  }
 
   // In a large network it can wait a little for a wake-up that has another cause.
   void wake_by(Time when) {
@@ -152,7 +157,7 @@ class Gossip::Engine {
     }
     if (links_->is_large()) {
       const uint32_t allowance = links_->shares_machine() ? kSharedAllowance : kLoneAllowance;
-      news.set_allowance(std::max<uint32_t>(1, allowance / (1 + (rpc_.congestion() / kCongestionThatHalvesNews))));
+      news.set_allowance(limited(allowance / (1 + (rpc_.congestion() / kCongestionThatHalvesNews))));
     }
     links_->describe_self(news);
     return news;
@@ -258,7 +263,7 @@ class Gossip::Engine {
 
   Task<> pull(Contact source, Topics topics) {
     const uint32_t allowance = links_->shares_machine() && !links_->wants_parent() ? kSharedAllowance : kPullAllowance;
-    const bool complete = co_await reconciler_.pull(source, topics, links_->is_large() ? allowance : 0);
+    const bool complete = co_await reconciler_.pull(source, topics, links_->is_large() ? limited(allowance) : 0);
     caught_up_ = caught_up_ || complete;
     next_pull_ = now() + (kNewsGap.at(links_->network_size()) / 4);
     if (const auto link = links_->all().find(source.address); link != links_->all().end()) {
@@ -271,6 +276,7 @@ class Gossip::Engine {
   Runtime& runtime_;
   transport::Rpc& rpc_;
   const bool client_only_;
+  double share_ = 1;
   FactStore facts_;
   Reconciler reconciler_;
   // Both are null until the start.
@@ -304,6 +310,7 @@ void Gossip::announce(TopicId id, Key place, std::string_view fact) {
 }
 
 void Gossip::removed(TopicId id, Key place, std::string_view fact) { engine_->facts().removed(id, place, fact); }
+void Gossip::limit_allowances(double share) { engine_->limit_allowances(share); }
 void Gossip::start(Partners& partners) { engine_->start(partners); }
 bool Gossip::caught_up() const { return engine_->caught_up(); }
 Duration Gossip::unanswered_for() const { return engine_->unanswered_for(); }

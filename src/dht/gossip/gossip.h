@@ -51,6 +51,10 @@ class Gossip {
   // Spreads a fact that peers need not agree on, such as a tombstone that each forgets in its own time.
   void announce(TopicId id, Key place, std::string_view fact);
 
+  // Leaves this share of the usual allowances. News grows with a network, so a small one then lags as a large one
+  // would.
+  void limit_allowances(double share);
+
   // Called once, by the directory.
   void start(Partners& partners);
   // Whether this run has, at least once, fetched all that another peer knew.

@@ -87,6 +87,7 @@ void Reconfigurer::review() {
     }
     const Situation seen = situation(replica, evidence);
     seek_silent_witnesses(seen);
+    report_silent_suspended(seen);
     if (now >= efforts.next_look_for_holders && may_be_stranded(seen)) {
       efforts.next_look_for_holders = now + kOrphanedAfter;
       to_look_for.push_back(replica.config());
@@ -132,6 +133,21 @@ bool Reconfigurer::may_be_stranded(const Situation& seen) const {
   // In a smaller network gossip soon finds the dead.
   return context_.has_teams() &&
          (replica.place() ? !seen.reaches_quorum(kLease) : context_.now() > context_.started_at + kReadmittedWithin);
+}
+
+// In a smaller network gossip soon finds the dead.
+void Reconfigurer::report_silent_suspended(const Situation& seen) {
+  if (!seen.replica.leads() || seen.now >= seen.replica.lease_until() || !context_.has_teams()) {
+    return;
+  }
+  for (size_t place = 0; place < seen.config().members.size(); ++place) {
+    const Member& member = seen.config().members[place];
+    // Not for long, and not if it has said that it is slow, since such peers deny each report.
+    const Duration overdue = seen.verdict.members[place].unreached - seen.silence_to_suspend();
+    if (member.suspended && overdue > 0s && overdue < kLease && !context_.directory.is_out(member.peer.id)) {
+      context_.directory.report_gone(member.peer);
+    }
+  }
 }
 
 Task<> Reconfigurer::look_for_holders(Config config) {

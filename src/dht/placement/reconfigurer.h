@@ -44,6 +44,8 @@ class Reconfigurer {
   Situation situation(const Replica& replica, const Evidence& evidence) const;
   void review();
   void seek_silent_witnesses(const Situation& seen);
+  // A dead holder is often suspended as slow first. Routes go on naming it, and a mass outage is told by such reports.
+  void report_silent_suspended(const Situation& seen);
   bool may_be_stranded(const Situation& seen) const;
   // Reports the silent holders gone if no epoch can be decided, so that nothing else would, unless this peer seems to
   // be on the small side of a partition.

@@ -46,8 +46,11 @@ void SelfCheck::tick() {
   const auto is_left_alone = [this](const Replica& one) { return context_.is_left_on_one_machine(one.config()); };
   const bool is_news =
       !context_.has_teams() || now < context_.reaches_most_until || std::ranges::any_of(replicas, is_left_alone);
+  // This need not linger, since a probation keeps it from flapping. Readers avoid the peer until it ends.
+  const bool is_suspended = std::ranges::any_of(
+      replicas, [](const Replica& one) { return one.place() && !one.outdated() && one.me()->suspended; });
   context_.directory.declare(
-      {.slow = now < slow_until_, .full = now < full_until_, .stalled = is_stalled() && is_news});
+      {.slow = is_suspended || now < slow_until_, .full = now < full_until_, .stalled = is_stalled() && is_news});
 }
 
 bool SelfCheck::is_stalled() const {
@@ -81,11 +84,8 @@ std::vector<PeerInfo> SelfCheck::behind_broken_paths() const {
 }
 
 bool SelfCheck::is_slow_in(const Replica& replica) const {
-  if (!replica.place() || replica.outdated()) {
+  if (!replica.holds() || replica.outdated()) {
     return false;
-  }
-  if (!replica.holds()) {
-    return replica.me()->suspended;
   }
   // An idle machine of a large network often stalls, and its peers must not all make news of that.
   const Standing own = replica.verdict(context_.evidence()).members[*replica.place()];

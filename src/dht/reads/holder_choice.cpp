@@ -106,7 +106,8 @@ uint32_t HolderChoice::candidate_for(PeerId id) {
       const auto luck = static_cast<uint32_t>(static_cast<double>(kLeastLuck + random_.below(kLeastLuck)) *
                                               latency_.favour(row->info));
       slot = candidates_.size();
-      candidates_.push_back({.info = row->info, .expected = row->gone() ? kGonePenalty : 0us, .luck = luck});
+      candidates_.push_back(
+          {.info = row->info, .expected = row->gone() || row->condition.slow ? kGonePenalty : 0us, .luck = luck});
     }
   }
   return slot;

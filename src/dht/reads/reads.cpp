@@ -83,7 +83,7 @@ Task<std::vector<HolderAnswer>> Reads::read_all(ServiceId service, Key key, std:
     } else if (!std::ranges::all_of(answers, has_answered) && context_->clock.now() < deadline) {
       co_await learn_route_from(context_.get(), current->holder, key, deadline);
     }
-    if (directory.routes().find(key)->epoch == route->epoch) {
+    if (directory.route(key).value_or(Route{}).epoch == route->epoch) {
       break;
     }
   }

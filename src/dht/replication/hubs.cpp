@@ -136,8 +136,9 @@ std::optional<PeerInfo> Hubs::hub_of(size_t zone) const {
   const uint64_t duty = (static_cast<uint64_t>(number) * schedule.zones) + zone;
   const Key key{duty * kGoldenStep};
   const uint64_t round = duty / schedule.teams;
-  // A serving holder is neither slow nor dead, or soon ceases to be one. The first has enough to do with writes.
-  const std::vector<PeerInfo> holders = context_.directory.route(key).value_or(Route{}).holders;
+  std::vector<PeerInfo> holders = context_.directory.route(key).value_or(Route{}).holders;
+  std::erase_if(holders, [this](const PeerInfo& holder) { return context_.directory.is_out(holder.id); });
+  // The first has enough to do with writes.
   return holders.size() > 1 ? std::optional(holders[1 + (round % (holders.size() - 1))]) : std::nullopt;
 }
 

@@ -1,0 +1,81 @@
+// Failures that take whole places at once.
+#include "tests/simulator/outages/three_regions.h"
+
+namespace mosaic::simulator {
+namespace {
+
+constexpr Request::Kind kSearch = Request::Kind::search;
+constexpr Request::Kind kPublish = Request::Kind::publish;
+
+void cut_off(ThreeRegions& network, const std::function<bool(size_t machine)>& is_struck) {
+  std::array<std::vector<Address>, 2> sides;
+  for (const Peer& peer : network.cluster.peers()) {
+    if (is_struck(network.cluster.machine_of(peer.number))) {
+      network.struck.insert(peer.number);
+    }
+    sides.at(network.struck.count(peer.number)).push_back(peer.host.address());
+  }
+  network.world.fabric().partition(sides[0], sides[1]);
+}
+
+// Over all peers and ranges: how often a reader would choose among just the four holders that serve.
+double share_of_right_routes(Cluster& cluster) {
+  std::map<dht::Key, std::set<dht::PeerId>> serving;
+  for (Peer* peer : cluster.running()) {
+    for (const dht::RangeStatus& range : peer->node->dht().status().ranges) {
+      if (range.answers_reads) {
+        serving[range.range.first].insert(peer->node->dht().self().id);
+      }
+    }
+  }
+  double right = 0;
+  for (Peer* peer : cluster.running()) {
+    const dht::Directory& directory = peer->node->dht().directory();
+    for (const auto& [key, holders] : serving) {
+      const auto is_of_use = [&](dht::PeerId id) { return holders.contains(id) && !directory.is_out(id); };
+      right += std::ranges::count_if(directory.routes().holders(*directory.routes().find(key)), is_of_use) == 4 ? 1 : 0;
+    }
+  }
+  return right / static_cast<double>(serving.size() * cluster.running().size());
+}
+
+class ATenth : public ::testing::TestWithParam<size_t> {};
+INSTANTIATE_TEST_SUITE_P(OfMachines, ATenth, ::testing::Values(30, 120));
+
+TEST_P(ATenth, IsCutOffAndReturnsWithoutNewsOfRoutes) {
+  const size_t machines = GetParam();
+  ThreeRegions network(120, machines, 1);
+  const auto& routes = network.cluster.peer(1).node->dht().directory().routes().rows();
+  const uint64_t changes_before = routes.changes();
+  const Time cut_at = network.world.now();
+  cut_off(network, [&](size_t machine) { return machine % 3 == 0 && machine > 0 && machine <= machines * 3 / 10; });
+  network.world.run_for(25s);
+  network.world.fabric().heal();
+  network.world.run_for(15s);
+  const Time normal_from = network.world.now();
+  // Over a third of the 256 ranges have had a suspension. Each route that is replaced makes two changes.
+  EXPECT_LE(routes.changes() - changes_before, 2 * 4);
+  EXPECT_GE(share_of_right_routes(network.cluster), 0.97);
+  network.world.run_for(10s);
+  const Time end = network.world.now();
+  network.finish();
+
+  EXPECT_GE(network.service(kSearch, cut_at, end).share_served(), 0.999);
+  EXPECT_GE(network.service(kPublish, cut_at, end).share_served(), 0.999);
+  EXPECT_LE(network.service(kSearch, normal_from, end).percentile(90) / 1ms,
+            network.service(kSearch, cut_at - 10s, cut_at - 2s).percentile(90) / 1ms * 5 / 4);
+}
+
+TEST(ARegion, IsLostForGoodAndSearchesStayCompleteThroughTheRepairs) {
+  ThreeRegions network(150, 30, 1);
+  cut_off(network, [](size_t machine) { return machine % 3 == 0; });
+  const Time from = network.world.now() + 10s;
+  network.world.run_for(100s);
+  const Time end = network.world.now();
+  network.finish();
+  EXPECT_GE(network.service(kSearch, from, end).share_served(), 0.999);
+  EXPECT_GE(network.service(kPublish, from, end).share_served(), 0.999);
+}
+
+}  // namespace
+}  // namespace mosaic::simulator
