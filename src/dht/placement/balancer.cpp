@@ -125,11 +125,14 @@ void Balancer::watch() {
   Share most;
   double loosest = 1;
   bool has_misfit = false;
+  bool has_full_holder = false;
   for (const Replica* replica : led()) {
     const Share holders = loads_.share_of_holders(replica->config());
     most = {std::max(most.data, holders.data), std::max(most.reads, holders.reads)};
     has_misfit |= fitting_extra_holders(*replica) != replica->config().extra_holders;
     for (const PeerInfo& holder : replica->config().peers(Role::serving)) {
+      const PeerRow* row = context_.directory.peers().find(holder.id);
+      has_full_holder |= row != nullptr && row->condition.full;
       const bool counts = holder != context_.self && replica->config().extra_holders == 0;
       loosest =
           std::min(loosest, counts ? std::max(1.0F, own.capacity()) * tie(loads_.own_offer(), holder.id, own) : 1);
@@ -145,7 +148,7 @@ void Balancer::watch() {
     trouble = !goes_on ? Trouble{} : trouble.look_at == Time::max() ? Trouble{due} : trouble;
   };
   const double busy_data = has_newcomer ? 1 : kBusy.data;
-  note(data_, balances ? most.data > busy_data && !data_shifts : most.data > kDataOfFullPeer, kDataPatience);
+  note(data_, balances ? most.data > busy_data && !data_shifts : has_full_holder, kDataPatience);
   note(reads_, balances && (most.reads > kBusy.reads || has_misfit) && !reads_fall, kReadPatience);
   note(strays_, balances && scale() * (1 - loosest) > kLoosestTie, kStrayPatience);
 }
