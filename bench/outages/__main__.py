@@ -6,10 +6,10 @@ import sys
 
 from local_network import running_network
 
-from .places import cut_off_a_tenth, lose_region
+from .places import cut_off_a_tenth, lose_region, night
 from .stage import Stage
 
-SCENARIOS = {"region": lose_region, "tenth": cut_off_a_tenth}
+SCENARIOS = {"region": lose_region, "night": night, "tenth": cut_off_a_tenth}
 
 
 def main() -> int:

@@ -1,5 +1,7 @@
 """Failures that take whole places at once."""
 
+import signal
+import time
 from collections import Counter
 
 from .stage import Phase, Stage, members_of, region_of
@@ -32,3 +34,22 @@ def cut_off_a_tenth(stage: Stage) -> None:
         Phase("afterwards", 20, searches=0.999, publishes=0.999),
     ]
     stage.play(phases, stage.besides(cut))
+
+
+def night(stage: Stage) -> None:
+    """A third of the peers say that they are part-time. Later they all go off at once, and return with their disks."""
+    laptops = stage.random.sample(stage.peers, len(stage.peers) // 3)
+
+    def declare() -> None:
+        for laptop in laptops:
+            stage.stop([laptop], signal.SIGTERM)
+            stage.start([laptop], "--part-time")
+            time.sleep(1)
+
+    phases = [
+        Phase("they say so", len(laptops) + 40, declare),
+        Phase("dusk", 60, lambda: stage.stop(laptops), searches=0.999),
+        Phase("night", 30, searches=0.999, publishes=0.999),
+        Phase("morning", 30, lambda: stage.start(laptops, "--part-time"), searches=0.999),
+    ]
+    stage.play(phases, stage.besides(laptops))

@@ -265,14 +265,27 @@ bool ConfigDraft::leans_on_a_region() const {
   return network_.regions >= kRegionsToSpareOne && !can_spare_any_region(peers_if(&Slot::stays));
 }
 
+bool ConfigDraft::lacks_steady_witnesses() const {
+  const auto steady_among = [](const std::vector<PeerInfo>& peers) -> size_t {
+    return std::ranges::count(peers, false, &PeerInfo::is_part_time);
+  };
+  const std::vector<PeerInfo> members = peers_if(&Slot::stays);
+  const std::vector<PeerInfo> witnesses = peers_if([](const Slot& slot) { return slot.stays() && !slot.holds(); });
+  return steady_among(members) < std::min(members.size(), (kVoters / 2) + 1) ||
+         steady_among(witnesses) < std::min(witnesses.size(), kVoters - std::min(staying_holders(), kHolders));
+}
+
 bool ConfigDraft::lacks_members() const {
-  return lacks_holders() || present_count() < kVoters || has_crowded_machine() || leans_on_a_region() ||
-         is_confined() || (staying_holders() >= wanted_holders() && Spread(staying()).falls_short_of(network_));
+  return lacks_holders() || lacks_steady_witnesses() || present_count() < kVoters || has_crowded_machine() ||
+         leans_on_a_region() || is_confined() ||
+         (staying_holders() >= wanted_holders() && Spread(staying()).falls_short_of(network_));
 }
 
 const Candidate* ConfigDraft::best_holder(std::span<const Candidate> candidates) const {
-  using Rank = std::tuple<bool, bool, size_t, size_t, double, size_t>;
-  return lowest(candidates, [this, confined = is_confined()](const Candidate& candidate) -> std::optional<Rank> {
+  using Rank = std::tuple<bool, bool, size_t, bool, size_t, double, size_t>;
+  const size_t steady = Spread(staying()).steady;
+  const bool must_stay_up = steady < kSteadyHolders && staying_holders() + kSteadyHolders >= wanted_holders() + steady;
+  return lowest(candidates, [&, confined = is_confined()](const Candidate& candidate) -> std::optional<Rank> {
     const PeerInfo& peer = candidate.peer;
     const Slot* slot = slot_of(peer.id);
     if (!candidate.can_hold || takes_over_address(peer) ||
@@ -280,20 +293,21 @@ const Candidate* ConfigDraft::best_holder(std::span<const Candidate> candidates)
       return std::nullopt;
     }
     const size_t on_machine = holders_on(peer.machine);
-    return Rank(confined && on_machine > 0, candidate.slow, on_machine, holders_in(peer.region), candidate.load,
-                present_on(peer.machine, peer.id));
+    return Rank(confined && on_machine > 0, candidate.slow, on_machine, must_stay_up && peer.is_part_time,
+                holders_in(peer.region), candidate.load, present_on(peer.machine, peer.id));
   });
 }
 
 const Candidate* ConfigDraft::best_witness(std::span<const Candidate> candidates) const {
-  using Rank = std::tuple<bool, size_t, size_t>;
+  using Rank = std::tuple<bool, bool, size_t, size_t>;
   return lowest(candidates, [this, leans = leans_on_a_region()](const Candidate& candidate) -> std::optional<Rank> {
     const PeerInfo& peer = candidate.peer;
     if (slot_of(peer.id) != nullptr || takes_over_address(peer)) {
       return std::nullopt;
     }
     const size_t in_region = std::ranges::count(slots_, peer.region, [](const Slot& slot) { return slot.peer.region; });
-    return Rank(leans && present_in(peer.region) >= kMostVotesInARegion, present_on(peer.machine, peer.id), in_region);
+    return Rank(leans && present_in(peer.region) >= kMostVotesInARegion, peer.is_part_time,
+                present_on(peer.machine, peer.id), in_region);
   });
 }
 
@@ -351,7 +365,8 @@ void ConfigDraft::recruit(std::span<const Candidate> candidates) {
                                  return !slot.holds() && present_on(slot.peer.machine, slot.peer.id) > crowding;
                                });
     const bool evens_regions = leans_on_a_region() && present_in(chosen->peer.region) < kMostVotesInARegion;
-    if (present_count() >= kVoters && !spreads_votes && !evens_regions) {
+    const bool steadies_votes = !chosen->peer.is_part_time && lacks_steady_witnesses();
+    if (present_count() >= kVoters && !spreads_votes && !steadies_votes && !evens_regions) {
       break;
     }
     replica(chosen->peer);
@@ -381,21 +396,21 @@ std::vector<bool> ConfigDraft::choose_voters() const {
     std::transform(slots_.begin(), slots_.end(), votes.begin(), std::mem_fn(&Slot::answers));
     return votes;
   }
+  std::vector<PeerInfo> voters;
   size_t voting_holders = 0;
   for (size_t chosen = 0; chosen < std::min(kVoters, slots_.size()); ++chosen) {
     // The first holders vote because their heartbeats then make up each other's majority.
     const auto rank = [&](size_t member) {
       const Slot& slot = slots_[member];
-      size_t crowding = 0;
-      size_t in_region = 0;
-      for (size_t other = 0; other < slots_.size(); ++other) {
-        crowding += votes[other] && slots_[other].peer.machine == slot.peer.machine ? 1 : 0;
-        in_region += votes[other] && slots_[other].peer.region == slot.peer.region ? 1 : 0;
-      }
-      const bool makes_majority = network_.regions >= kRegionsToSpareOne && in_region >= kMostVotesInARegion;
+      const auto votes_like_its = [&](auto label) -> size_t {
+        return std::ranges::count(voters, slot.peer.*label, label);
+      };
+      const bool fails_at_night = slot.peer.is_part_time && votes_like_its(&PeerInfo::is_part_time) >= kVoters / 2;
+      const bool makes_majority =
+          network_.regions >= kRegionsToSpareOne && votes_like_its(&PeerInfo::region) >= kMostVotesInARegion;
       const bool core = slot.stays_as_holder() && voting_holders < kHolders;
-      return std::tuple(bool{votes[member]}, slot.absence, makes_majority, !core, slot.holds(),
-                        slot.suspended && !slot.votes, crowding);
+      return std::tuple(bool{votes[member]}, slot.absence, fails_at_night, makes_majority, !core, slot.holds(),
+                        slot.peer.is_part_time, slot.suspended && !slot.votes, votes_like_its(&PeerInfo::machine));
     };
     size_t best = 0;
     for (size_t member = 1; member < slots_.size(); ++member) {
@@ -405,6 +420,7 @@ std::vector<bool> ConfigDraft::choose_voters() const {
       break;
     }
     votes[best] = true;
+    voters.push_back(slots_[best].peer);
     voting_holders += slots_[best].stays_as_holder() ? 1 : 0;
   }
   keep_quorum(votes);

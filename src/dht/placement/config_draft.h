@@ -79,7 +79,7 @@ class ConfigDraft {
   bool lacks_members() const;
   bool has_surplus() const { return staying_holders() > wanted_holders(); }
   // Adds holders and witnesses, on different machines and in different regions as far as the candidates allow. One
-  // holder may retire for a candidate on a further machine or in a further region.
+  // holder may retire for a candidate that improves their Spread.
   void recruit(std::span<const Candidate> candidates);
   // If all holders are on one machine, adds one on another, whatever its room. It may never finish filling, but a full
   // store takes removals, and those are what makes room.
@@ -131,6 +131,8 @@ class ConfigDraft {
   bool has_crowded_machine() const;
   // Whether one region of three or more would have the majority, whichever of the members that stay were to vote.
   bool leans_on_a_region() const;
+  // Whether a part-time witness would have a vote, or part-time holders the majority.
+  bool lacks_steady_witnesses() const;
   const Candidate* best_holder(std::span<const Candidate> candidates) const;
   const Candidate* best_witness(std::span<const Candidate> candidates) const;
   // The peer's slot, made as a witness's if it has none.
@@ -145,7 +147,7 @@ class ConfigDraft {
   size_t least_voters(Absence absence) const;
   // Whether the range is of a network of three, in which only one disk may be old.
   bool is_of_three() const { return current_.voter_count() == kMinCopies && !current_.unanimous; }
-  // No region gets the majority while a member outside it could vote instead.
+  // Neither the part-time peers nor a region get the majority while another member could vote instead.
   std::vector<bool> choose_voters() const;
   // Gives votes to members that answer, even to leaving ones, until those could decide the epoch after the next.
   void keep_quorum(std::vector<bool>& votes) const;

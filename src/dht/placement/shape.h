@@ -21,6 +21,9 @@ inline constexpr size_t kWidestNeighbourhood = 512;
 inline constexpr size_t kRegionsToSpareOne = 3;
 inline constexpr size_t kMostVotesInARegion = kVoters / 2;
 
+// Of a range's holders, so many are on machines that stay up. Part-time ones may all go off at once.
+inline constexpr size_t kSteadyHolders = 2;
+
 // The depth that gives a network of this size about two ranges for each peer.
 inline uint8_t natural_depth(size_t peers) {
   constexpr int kShallowest = 4;
@@ -41,19 +44,26 @@ inline bool can_spare_any_region(const std::vector<PeerInfo>& peers) {
   return std::cmp_greater_equal(std::ranges::count_if(peers, may_vote), kVoters);
 }
 
-// The machines and regions that some peers are in, counted only as far as a range has use for them. More machines are
-// better, and then more regions.
+// The machines and regions that some peers are in, and how many of the peers stay up, each counted only as far as a
+// range has use for it. The earlier fields matter more.
 struct Spread {
   Spread() = default;
   Spread(size_t on_machines, size_t in_regions)
-      : machines(std::min(on_machines, kHolders)), regions(std::min(in_regions, kHolders)) {}
+      : machines(std::min(on_machines, kHolders)), steady(kSteadyHolders), regions(std::min(in_regions, kHolders)) {}
   explicit Spread(const std::vector<PeerInfo>& peers)
-      : Spread(distinct(peers, &PeerInfo::machine), distinct(peers, &PeerInfo::region)) {}
+      : Spread(distinct(peers, &PeerInfo::machine), distinct(peers, &PeerInfo::region)) {
+    if (std::ranges::any_of(peers, &PeerInfo::is_part_time)) {
+      steady = std::min<size_t>(std::ranges::count(peers, false, &PeerInfo::is_part_time), kSteadyHolders);
+    }
+  }
 
-  bool falls_short_of(Spread other) const { return machines < other.machines || regions < other.regions; }
+  bool falls_short_of(Spread other) const {
+    return machines < other.machines || steady < other.steady || regions < other.regions;
+  }
   auto operator<=>(const Spread&) const = default;
 
   size_t machines = 0;
+  size_t steady = 0;
   size_t regions = 0;
 };
 

@@ -3,7 +3,7 @@
 
 #include <ranges>
 
-#include "dht/placement/config_draft.h"
+#include "tests/dht/replication/epochs.h"
 
 namespace mosaic::dht::testing {
 namespace {
@@ -29,55 +29,6 @@ std::vector<TestPeer*> lose_region(TestNetwork& network, std::string_view region
   return lost;
 }
 
-// One range's epochs, without a network.
-class Epochs {
- public:
-  Epochs(std::string_view regions, size_t machines_in_each) {
-    for (const char region : regions) {
-      const auto number = static_cast<uint32_t>(candidates_.size() + 1);
-      const auto machine =
-          static_cast<uint32_t>((1000 * size_t{static_cast<uint8_t>(region)}) + random_.below(machines_in_each));
-      candidates_.push_back(
-          {{PeerId{number}, Incarnation{number}, {number, 1}, machine, static_cast<uint32_t>(region)}});
-    }
-    config = ConfigDraft::found({}, candidates_);
-  }
-
-  // False if nothing changes.
-  bool decide(const std::function<void(ConfigDraft&)>& change) {
-    std::ranges::shuffle(candidates_, random_);
-    ConfigDraft draft(config, {kVoters, kRegionsToSpareOne});
-    change(draft);
-    if (draft.lacks_members()) {
-      draft.recruit(candidates_);
-    }
-    const std::optional<Config> next = draft.finish();
-    config = next.value_or(config);
-    return next.has_value();
-  }
-
-  void change_anything(ConfigDraft& draft) {
-    const size_t member = random_.below(config.members.size());
-    if (config.members[member].retiring) {
-      draft.release(member);
-    } else if (config.members[member].role == Role::filling) {
-      draft.promote(member);
-    } else if (random_.below(3) == 0) {
-      draft.dismiss(member, ConfigDraft::Absence::lasting);
-    } else if (config.count(Role::serving) == draft.staying_holders() && !draft.any_filling()) {
-      random_.below(4) == 0
-          ? draft.set_extra_holders(random_.below(2) * 3)
-          : draft.hand_over({candidates_[0].peer, candidates_[1].peer, candidates_[2].peer, candidates_[3].peer});
-    }
-  }
-
-  Config config;
-
- private:
-  simulated::SeededRandom random_{1};
-  std::vector<Candidate> candidates_;
-};
-
 TEST(Regions, NoneHasTheMajorityInAnyEpochOfMovesAndRepairs) {
   for (const std::string& regions : {repeated("abc", 10), repeated("a", 30) + "bbbccc", repeated("aaaabcde", 4)}) {
     for (const size_t machines_in_each : {1, 2, 500}) {
@@ -88,10 +39,7 @@ TEST(Regions, NoneHasTheMajorityInAnyEpochOfMovesAndRepairs) {
         epochs.decide([&](ConfigDraft& draft) { epochs.change_anything(draft); });
       }
       EXPECT_GT(epochs.config.epoch, 500);
-      // Machines and regions must not hand a vote back and forth.
-      for (size_t idle = 0; epochs.decide([](ConfigDraft& /*unchanged*/) {}); ++idle) {
-        ASSERT_LT(idle, kVoters);
-      }
+      EXPECT_TRUE(epochs.comes_to_rest());
     }
   }
 }
