@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "app/peer/region_health.h"
 #include "dht/config.h"
 #include "dht/consensus/lineage.h"
 #include "dht/directory/directory.h"
@@ -166,6 +167,7 @@ Health HealthWatch::judge(const dht::Status& status, const dht::CopyCounter::Cou
     }
     health.reasons.insert(health.reasons.begin(), *mismatch);
   }
+  judge_regions(health, status, node_.dht().directory().peers());
   if (reach_advice_) {
     health.add(State::degraded, *reach_advice_);
   }
