@@ -12,9 +12,19 @@
 #include <vips/vips8>
 
 #include "app/extraction/extractor.h"
+#include "extractor/vectors.h"
 #include "vision/geometry.h"
 
 namespace mosaic::extractor {
+
+// Once for each set of vector instructions that this processor has, down to the portable one.
+void with_every_width(const auto& test) {
+  for (lanes_in_use = most_lanes(); lanes_in_use >= 4; lanes_in_use /= 2) {
+    SCOPED_TRACE(testing::Message() << lanes_in_use << " lanes");
+    test();
+  }
+  lanes_in_use = most_lanes();
+}
 
 // Overlapping discs of many sizes and colours, drawn in integers.
 inline vips::VImage discs(uint32_t seed, int width = 600, int height = 450) {

@@ -40,9 +40,8 @@ size_t expect_as_opencv(const cv::Mat& grey, int finest_octave = -1) {
     reference->compute(grey, expected, descriptors);
   }
 
-  for (const Kernels& kernels : supported_kernels()) {
-    SCOPED_TRACE(kernels.name);
-    const ScaleSpace space(grey, -1, kernels);
+  with_every_width([&] {
+    const ScaleSpace space(grey, -1);
     std::vector<Point> points = find_points(space, kSelection);
     EXPECT_EQ(points.size(), all.size());
     std::erase_if(points, [&](const Point& point) { return point.octave < finest_octave; });
@@ -53,7 +52,7 @@ size_t expect_as_opencv(const cv::Mat& grey, int finest_octave = -1) {
     const std::vector<vision::Descriptor> found = describe_points(grey, space, points);
     EXPECT_TRUE(bytes_of_all(std::span(found)) ==
                 bytes_of_all(std::span<const uint8_t>(descriptors.data, descriptors.total())));
-  }
+  });
   return expected.size();
 }
 

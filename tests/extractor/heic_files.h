@@ -1,0 +1,99 @@
+// HEIC files in tiles, as phones write them and libheif cannot.
+#pragma once
+
+#include "extractor/formats/heif_items.h"
+#include "tests/extractor/pictures.h"
+
+namespace mosaic::extractor {
+
+inline std::string big_endian(uint64_t number, int bytes) {
+  std::string text;
+  while (bytes-- > 0) {
+    text += static_cast<char>(number >> (8 * bytes));
+  }
+  return text;
+}
+
+inline std::string box(const std::string& type, const std::string& body) {
+  return big_endian(body.size() + 8, 4) + type + body;
+}
+
+inline std::string full_box(const std::string& type, const std::string& body, uint32_t version_and_flags = 0) {
+  return box(type, big_endian(version_and_flags, 4) + body);
+}
+
+inline std::string colour_box(int matrix, bool has_full_range) {
+  return box("colr", "nclx" + big_endian(1, 2) + big_endian(13, 2) + big_endian(matrix, 2) +
+                         big_endian(has_full_range ? 0x80 : 0, 1));
+}
+
+struct TiledHeic {
+  static constexpr int kTileSide = 192;
+
+  explicit TiledHeic(const vips::VImage& picture, int bits = 8)
+      : width(picture.width()),
+        height(picture.height()),
+        columns((width + kTileSide - 1) / kTileSide),
+        rows((height + kTileSide - 1) / kTileSide) {
+    const vips::VImage padded = picture.embed(0, 0, columns * kTileSide, rows * kTileSide);
+    for (int tile = 0; tile < columns * rows; ++tile) {
+      const std::string file =
+          saved_as(padded.crop(tile % columns * kTileSide, tile / columns * kTileSide, kTileSide, kTileSide),
+                   ".heic[Q=40,strip,bitdepth=" + std::to_string(bits) + "]");
+      const CodedItem item = coded_items_of_heif(file, 0).at(0);
+      configuration = item.configuration;
+      tiles.push_back(data_of(item));
+    }
+  }
+
+  // The arguments are boxes. The grid is item 1, and its tiles follow.
+  std::string file(std::vector<std::string> of_grid = {}, std::vector<std::string> of_tiles = {}) const {
+    of_grid.insert(of_grid.begin(), full_box("ispe", big_endian(width, 4) + big_endian(height, 4)));
+    of_tiles.insert(of_tiles.begin(),
+                    {box("hvcC", configuration), full_box("ispe", big_endian(kTileSide, 4) + big_endian(kTileSide, 4))});
+    std::vector items{big_endian(0, 2) + big_endian(rows - 1, 1) + big_endian(columns - 1, 1) + big_endian(width, 2) +
+                      big_endian(height, 2)};
+    items.insert(items.end(), tiles.begin(), tiles.end());
+    std::string properties;
+    size_t count = 0;
+    const auto link_to = [&](const std::vector<std::string>& boxes) {
+      std::string links = big_endian(boxes.size(), 1);
+      for (const std::string& property : boxes) {
+        properties += property;
+        links += big_endian(++count, 1);
+      }
+      return links;
+    };
+    const std::array links_of{link_to(of_grid), link_to(of_tiles)};
+
+    const std::string head = box("ftyp", "heic" + big_endian(0, 4) + "mif1heic");
+    std::string data;
+    std::string entries = big_endian(items.size(), 2);
+    std::string places = big_endian(0x4400, 2) + big_endian(items.size(), 2);
+    std::string links = big_endian(items.size(), 4);
+    std::string parts = big_endian(1, 2) + big_endian(tiles.size(), 2);
+    for (size_t i = 0; i < items.size(); ++i) {
+      const std::string number = big_endian(i + 1, 2);
+      const uint32_t is_tile = i > 0 ? 1 : 0;
+      entries += full_box("infe", number + big_endian(0, 2) + (i > 0 ? "hvc1" : "grid") + '\0', 0x02000000 + is_tile);
+      places += number + big_endian(1, 4) + big_endian(head.size() + 8 + data.size(), 4) + big_endian(items[i].size(), 4);
+      links += number + links_of[is_tile];
+      parts += i > 0 ? number : "";
+      data += items[i];
+    }
+    return head + box("mdat", data) +
+           full_box("meta", full_box("hdlr", big_endian(0, 4) + "pict" + std::string(13, 0)) +
+                                full_box("pitm", big_endian(1, 2)) + full_box("iloc", places) +
+                                full_box("iinf", entries) + full_box("iref", box("dimg", parts)) +
+                                box("iprp", box("ipco", properties) + full_box("ipma", links)));
+  }
+
+  int width;
+  int height;
+  int columns;
+  int rows;
+  std::string configuration;
+  std::vector<std::string> tiles;
+};
+
+}  // namespace mosaic::extractor
