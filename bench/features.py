@@ -21,7 +21,7 @@ from local_network import Network, Peer, running_network, wait_for
 
 PEERS = 8
 TILE_PIXELS = 512
-# A peer stops its extractor after 5 idle seconds.
+# Long enough for the processor's caches to hold other things.
 PAUSE_S = 5.5
 
 

@@ -1,8 +1,15 @@
-# Other presets only compile the fuzzer, so that it keeps up with the parsers.
-add_library(fuzz_inputs OBJECT tests/fuzz/inputs.cpp)
-target_link_libraries(fuzz_inputs PUBLIC mosaic_app)
-if(MOSAIC_SANITIZE MATCHES fuzzer)
-  add_executable(fuzz-inputs)
-  target_link_libraries(fuzz-inputs PRIVATE fuzz_inputs)
-  target_link_options(fuzz-inputs PRIVATE -fsanitize=fuzzer)
-endif()
+# Other presets only compile the fuzzers, so that they keep up with the parsers.
+function(mosaic_fuzzer name library)
+  add_library(fuzz_${name} OBJECT tests/fuzz/${name}.cpp)
+  target_include_directories(fuzz_${name} PRIVATE ${CMAKE_SOURCE_DIR})
+  target_link_libraries(fuzz_${name} PUBLIC ${library})
+  if(MOSAIC_SANITIZE MATCHES fuzzer)
+    string(REPLACE _ - program fuzz_${name})
+    add_executable(${program})
+    target_link_libraries(${program} PRIVATE fuzz_${name})
+    target_link_options(${program} PRIVATE -fsanitize=fuzzer)
+  endif()
+endfunction()
+
+mosaic_fuzzer(inputs mosaic_app)
+mosaic_fuzzer(jpeg_scan mosaic_extractor)

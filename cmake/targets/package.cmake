@@ -1,5 +1,5 @@
 # `cmake --install` and the Debian package. mosaic finds its extractor in its own folder.
-install(TARGETS mosaic mosaic-extract DESTINATION bin)
+install(TARGETS mosaic mosaic-extract mosaic-extract-jpeg DESTINATION bin)
 install(FILES packaging/mosaic.service DESTINATION lib/systemd/system)
 # Early in the order, so that any setting of the administrator's wins.
 install(FILES packaging/sysctl.conf DESTINATION lib/sysctl.d RENAME 10-mosaic.conf)

@@ -12,7 +12,7 @@ namespace mosaic::extractor {
 
 inline constexpr size_t kWantedFeatures = 300;
 
-// Call once, before the rest: by default OpenCV's results depend on the processor.
+// Call it before the rest: by default OpenCV's results depend on the processor.
 void start_sift();
 
 // On a white ground.

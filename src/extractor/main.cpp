@@ -41,8 +41,7 @@ int extract_to_standard_output(const std::string& path, vision::Reading reading)
   if (file < 0) {
     return fail(path, std::generic_category().message(errno));
   }
-  start();
-  const vision::Extraction extraction = extract(file, reading);
+  const vision::Extraction extraction = extract(file, all_decoders(), reading);
   if (const auto* refusal = std::get_if<vision::Refusal>(&extraction)) {
     return fail(path, refusal->message);
   }
@@ -72,7 +71,7 @@ int run(std::span<char* const> arguments) {
   }
   const std::string argument = arguments.size() == 1 ? arguments[0] : "";
   if (argument == "--serve") {
-    return serve(STDIN_FILENO);
+    return serve(STDIN_FILENO, all_decoders());
   }
   if (argument == "--version") {
     fmt::print("mosaic-extract {}, features version {}\n", MOSAIC_VERSION, vision::kFeaturesVersion);

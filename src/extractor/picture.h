@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <opencv2/core/mat.hpp>
 #include <string>
-#include <vips/vips8>
 
 #include "vision/extraction.h"
 
@@ -19,7 +18,7 @@ struct Wish {
   uint32_t page = 0;
   // In Picture::rgba.
   double pixels = kWorkingPixels;
-  // From 2 on. An earlier features version is read with its mistakes, since the ids of listings follow from them.
+  // An earlier features version is read with its mistakes, since the ids of listings follow from them.
   uint32_t version = vision::kFeaturesVersion;
 };
 
@@ -43,8 +42,6 @@ struct Shape {
   // A pixel's height over its width.
   double pixel_aspect = 1;
 
-  static Shape of(const vips::VImage& image) { return {.width = image.width(), .height = image.height()}; }
-
   // Throws Refused past the limit on pixels.
   void require_within_limits() const;
   // The longer side of a Picture::rgba of so many pixels.
@@ -53,21 +50,23 @@ struct Shape {
   double surplus(double pixels) const;
 };
 
-// `stored` is the page of that shape, or a reduction of it, with its orientation and profile as libvips keeps them. A
-// band after the colours is alpha. Large pages are streamed.
-Picture to_picture(vips::VImage stored, const Shape& shape, double pixels);
+// With the size of the upright page. The orientation is from 1 to 8, as EXIF counts.
+Picture picture_without_pixels(const Shape& shape, int orientation);
 
-// REQUIRES: the values run from 0 to 255.
-cv::Mat to_rgba(vips::VImage image);
+// What brings a stored picture upright, in this order.
+struct Turn {
+  static Turn of_exif(int orientation);
 
-// Bytes without padding, as grey or RGB with or without alpha. They must outlive the result.
-vips::VImage view_of(void* pixels, int64_t width, int64_t height, size_t bands);
+  // The result may share the pixels.
+  cv::Mat apply_to(const cv::Mat& pixels) const;
+  // Where part of a picture of that size comes to lie.
+  cv::Rect apply_to(cv::Rect part, cv::Size whole) const;
+  Turn then_anticlockwise() const { return {!transposes, flips_down, !flips_across}; }
+  bool operator==(const Turn&) const = default;
 
-// An image's ICC profile, or nothing.
-std::string profile_of(const vips::VImage& image);
-void set_profile(vips::VImage& image, std::string_view profile);
-
-// A small sRGB JPEG of the picture on white, without metadata.
-std::string make_thumbnail(const Picture& picture);
+  bool transposes = false;
+  bool flips_across = false;
+  bool flips_down = false;
+};
 
 }  // namespace mosaic::extractor

@@ -17,7 +17,10 @@ namespace mosaic::extractor {
 inline int most_lanes() {
 #ifdef __x86_64__
   __builtin_cpu_init();
-  return vision::has_avx512() ? 16 : (vision::has_avx2() ? 8 : 4);
+  if (!vision::has_avx2() || !__builtin_cpu_supports("bmi") || !__builtin_cpu_supports("bmi2")) {
+    return 4;
+  }
+  return vision::has_avx512() && __builtin_cpu_supports("avx512dq") ? 16 : 8;
 #else
   return 4;
 #endif
@@ -27,8 +30,10 @@ inline int most_lanes() {
 inline int lanes_in_use = most_lanes();
 
 #ifdef __x86_64__
-MOSAIC_AVX512 void with_avx512(const auto& kernel) { kernel.template operator()<16>(); }
-MOSAIC_AVX2 void with_avx2(const auto& kernel) { kernel.template operator()<8>(); }
+[[gnu::target("avx512f,avx512bw,avx512vl,avx512dq,bmi,bmi2")]] void with_avx512(const auto& kernel) {
+  kernel.template operator()<16>();
+}
+[[gnu::target("avx2,bmi,bmi2")]] void with_avx2(const auto& kernel) { kernel.template operator()<8>(); }
 #endif
 
 // `kernel` is a lambda such as `[&]<int kLanes>() MOSAIC_KERNEL {...}`.

@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <cmath>
 
-#include "extractor/decode.h"
 #include "extractor/describe.h"
 #include "extractor/panels.h"
 #include "extractor/polarity.h"
 #include "extractor/refused.h"
+#include "extractor/resize.h"
 #include "vision/mirror.h"
 
 namespace mosaic::extractor {
@@ -35,7 +35,8 @@ static_assert(kMostPanels + (kWindows * kWindows) + 2 <= vision::kMaxViews);
 // Hands out parts of a page in more detail than its working picture has.
 class Magnifier {
  public:
-  Magnifier(std::string_view file, const Picture& picture, uint32_t page) : file_(file), page_(page), best_(picture) {}
+  Magnifier(const PictureFile& file, const Picture& picture, uint32_t page)
+      : file_(file), page_(page), best_(picture) {}
 
   // Brought to that many pixels, as if it had been cut out and saved.
   Picture part(const Region& region, double pixels) {
@@ -45,7 +46,7 @@ class Magnifier {
       // With a margin, so that parts of about one size need one reading.
       pixels_ = std::min({2 * wanted, static_cast<double>(best_.width) * best_.height, kMostDetailPixels});
       try {
-        best_ = decode(file_, {.page = page_, .pixels = pixels_});
+        best_ = file_.read({.page = page_, .pixels = pixels_});
       } catch (const Refused&) {
         // The file could be read for publishing, so it can be searched for, with the detail that there is.
         pixels_ = kMostDetailPixels;
@@ -56,17 +57,16 @@ class Magnifier {
       return cv::Range(first, std::clamp(static_cast<int>(std::lround((start + length) * size)), first + 1, size));
     };
     const cv::Mat cut =
-        best_.rgba(range(region.y, region.height, best_.rgba.rows), range(region.x, region.width, best_.rgba.cols))
-            .clone();
-    Picture part =
-        to_picture(view_of(cut.data, cut.cols, cut.rows, 4), {.width = cut.cols, .height = cut.rows}, pixels);
+        best_.rgba(range(region.y, region.height, best_.rgba.rows), range(region.x, region.width, best_.rgba.cols));
+    const int side = Shape{.width = cut.cols, .height = cut.rows}.working_side(pixels);
+    Picture part{.rgba = resized(Rows::of(cut, /*has_alpha=*/true), side)};
     part.width = std::max<uint32_t>(1, std::lround(region.width * best_.width));
     part.height = std::max<uint32_t>(1, std::lround(region.height * best_.height));
     return part;
   }
 
  private:
-  std::string_view file_;
+  const PictureFile& file_;
   uint32_t page_;
   Picture best_;
   double pixels_ = kWorkingPixels;
@@ -130,7 +130,7 @@ Features negative_of(const Features& features) {
 
 }  // namespace
 
-std::optional<Features> as_query(std::string_view file, const Picture& picture, Features features,
+std::optional<Features> as_query(const PictureFile& file, const Picture& picture, Features features,
                                  const vision::Reading& reading) {
   Magnifier magnifier(file, picture, features.paging.page - 1);
   const bool is_whole = reading.region == Region::whole();

@@ -2,16 +2,15 @@
 #pragma once
 
 #include <optional>
-#include <string_view>
 
-#include "extractor/picture.h"
+#include "extractor/picture_file.h"
 #include "vision/extraction.h"
 
 namespace mosaic::extractor {
 
 // `features` are those of `picture`, which is their page of `file`. The result is of the reading's region only, and
 // nothing if that is blank. Throws Refused.
-std::optional<vision::Features> as_query(std::string_view file, const Picture& picture, vision::Features features,
+std::optional<vision::Features> as_query(const PictureFile& file, const Picture& picture, vision::Features features,
                                          const vision::Reading& reading);
 
 }  // namespace mosaic::extractor

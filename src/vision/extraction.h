@@ -19,6 +19,8 @@ inline constexpr size_t kMaxPictureBytes = size_t{256} << 20;
 // read files as every earlier version did, so that the commands can find the listings made then.
 inline constexpr uint32_t kFeaturesVersion = 4;
 
+inline constexpr std::string_view kJpegSignature = "\xFF\xD8";
+
 // How a file is to be read.
 struct Reading {
   enum class Purpose : uint32_t {
@@ -52,8 +54,8 @@ struct Refusal {
 
 using Extraction = std::variant<Features, Refusal>;
 
-// What `mosaic` sends to `mosaic-extract --serve`, with the two files attached. The reply is the wait status of the
-// process that read the picture.
+// What `mosaic` sends to `mosaic-extract --serve`, with the two files attached. The reply is zero once the answer is
+// written, or else the wait status of the process that read the picture.
 struct ExtractionRequest {
   Reading reading;
   std::chrono::milliseconds cpu_time{};

@@ -49,8 +49,8 @@ struct TiledHeic {
   // The arguments are boxes. The grid is item 1, and its tiles follow.
   std::string file(std::vector<std::string> of_grid = {}, std::vector<std::string> of_tiles = {}) const {
     of_grid.insert(of_grid.begin(), full_box("ispe", big_endian(width, 4) + big_endian(height, 4)));
-    of_tiles.insert(of_tiles.begin(),
-                    {box("hvcC", configuration), full_box("ispe", big_endian(kTileSide, 4) + big_endian(kTileSide, 4))});
+    of_tiles.insert(of_tiles.begin(), {box("hvcC", configuration),
+                                       full_box("ispe", big_endian(kTileSide, 4) + big_endian(kTileSide, 4))});
     std::vector items{big_endian(0, 2) + big_endian(rows - 1, 1) + big_endian(columns - 1, 1) + big_endian(width, 2) +
                       big_endian(height, 2)};
     items.insert(items.end(), tiles.begin(), tiles.end());
@@ -76,7 +76,8 @@ struct TiledHeic {
       const std::string number = big_endian(i + 1, 2);
       const uint32_t is_tile = i > 0 ? 1 : 0;
       entries += full_box("infe", number + big_endian(0, 2) + (i > 0 ? "hvc1" : "grid") + '\0', 0x02000000 + is_tile);
-      places += number + big_endian(1, 4) + big_endian(head.size() + 8 + data.size(), 4) + big_endian(items[i].size(), 4);
+      places +=
+          number + big_endian(1, 4) + big_endian(head.size() + 8 + data.size(), 4) + big_endian(items[i].size(), 4);
       links += number + links_of[is_tile];
       parts += i > 0 ? number : "";
       data += items[i];

@@ -150,12 +150,12 @@ std::string first_word_after(const std::string& label, const std::string& file) 
   return words >> word ? word : "";
 }
 
-TEST(Confinement, HoldsForANewProcessForEachPicture) {
-  const std::string slow = saved_as(discs(1).zoom(16, 16), ".png[compression=1]");
+std::string child_of(const std::string& thread) {
+  return first_word_after("", "/proc/" + thread + "/task/" + thread + "/children");
+}
+
+void expect_a_confined_process_each_time(const std::string& slow) {
   const std::string caller = std::to_string(gettid());
-  const auto child_of = [](const std::string& thread) {
-    return first_word_after("", "/proc/" + thread + "/task/" + thread + "/children");
-  };
   std::set<std::string> confined;
   std::jthread watcher([&](const std::stop_token& stop) {
     while (!stop.stop_requested()) {
@@ -174,6 +174,44 @@ TEST(Confinement, HoldsForANewProcessForEachPicture) {
   features_in(extractor.extract(slow));
   watcher = {};
   EXPECT_EQ(confined.size(), 2);
+}
+
+TEST(Confinement, HoldsForANewProcessForEachPicture) {
+  for (const char* format : {".png[compression=1]", ".jpg"}) {
+    expect_a_confined_process_each_time(saved_as(discs(1).zoom(16, 16), format));
+  }
+}
+
+TEST(Extractor, CarriesOnIfAnIdleProcessIsKilled) {
+  const std::string picture = saved_as(discs(1), ".jpg");
+  app::Extractor extractor;
+  const vision::Features expected = features_in(extractor.extract(picture));
+  for (const bool is_the_server : {false, true}) {
+    const std::string server = child_of(std::to_string(gettid()));
+    ASSERT_NE(server, "");
+    const auto state_of = [](const std::string& id) { return first_word_after("State:", "/proc/" + id + "/status"); };
+    // The last picture's process has closed its socket.
+    std::string reader;
+    for (std::error_code gone; !std::filesystem::is_socket("/proc/" + reader + "/fd/0", gone);) {
+      reader = child_of(server);
+    }
+    const std::string victim = is_the_server ? server : reader;
+    kill(std::stoi(victim), SIGKILL);
+    while (!state_of(victim).empty() && state_of(victim) != "Z") {
+      std::this_thread::sleep_for(1ms);
+    }
+    EXPECT_EQ(features_in(extractor.extract(picture)).descriptors, expected.descriptors);
+  }
+}
+
+TEST(Extractor, ReadsAJpegAlikeWithoutTheProgramForJpegs) {
+  const TemporaryFile alone("#!/bin/sh\nexec " + app::extractor_beside_this_program().string() + " --serve\n");
+  const std::string picture = saved_as(discs(1), ".jpg");
+  const vision::Features expected = features_in(app::Extractor({.program = alone.path()}).extract(picture));
+  app::Extractor extractor;
+  EXPECT_EQ(features_in(extractor.extract(picture)).descriptors, expected.descriptors);
+  EXPECT_EQ(std::filesystem::read_symlink("/proc/" + child_of(std::to_string(gettid())) + "/exe").filename(),
+            "mosaic-extract-jpeg");
 }
 
 TEST(Extractor, SurvivesACrash) {

@@ -69,6 +69,11 @@ vision::Refusal refusal_for(int wait_status, const ExtractorOptions& options) {
   return {Kind::busy, "the extractor was stopped from outside, or the machine is short of memory; try again"};
 }
 
+bool is_jpeg(int file) {
+  std::string start(vision::kJpegSignature.size(), 0);
+  return pread(file, start.data(), start.size(), 0) > 0 && start == vision::kJpegSignature;
+}
+
 std::string answer_in(const OwnedDescriptor& file) {
   struct stat status{};
   or_throw(fstat(file.number(), &status), "fstat");
@@ -82,11 +87,11 @@ std::string answer_in(const OwnedDescriptor& file) {
 // `mosaic-extract --serve`, with a packet socket as its standard input.
 class Extractor::Process {
  public:
-  explicit Process(const ExtractorOptions& options) {
+  Process(const std::filesystem::path& program, const ExtractorOptions& options) {
     std::array<int, 2> ends{};
     or_throw(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), "socketpair");
     socket_.emplace(ends[0]);
-    spawn(options.program, OwnedDescriptor(ends[1]));
+    spawn(program, OwnedDescriptor(ends[1]));
     const rlimit memory{options.memory_limit_mib << 20, options.memory_limit_mib << 20};
     const rlimit none{0, 0};
     if (!kHasShadowMemory) {
@@ -109,6 +114,12 @@ class Extractor::Process {
     *rights = {.cmsg_len = CMSG_LEN(sizeof files), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
     std::memcpy(CMSG_DATA(rights), &files, sizeof files);
     or_throw(static_cast<int>(sendmsg(socket_->number(), &message, MSG_NOSIGNAL)), "sendmsg");
+  }
+
+  // REQUIRES: it has no picture in hand.
+  bool has_ended() const {
+    siginfo_t ended{};
+    return waitid(P_PID, pid_, &ended, WEXITED | WNOHANG | WNOWAIT) != 0 || ended.si_pid != 0;
   }
 
   // The wait status of the picture's process, or of this one if it has ended. Nothing if the time ran out.
@@ -196,17 +207,30 @@ vision::Extraction Extractor::extract_open_file(int file, vision::Reading readin
                            "picture files need mosaic-extract, which is not installed beside mosaic here; install "
                            "it, or send features or descriptors"};
   }
+  if (const std::string for_jpegs = options_.program.string() + "-jpeg";
+      is_jpeg(file) && access(for_jpegs.c_str(), X_OK) == 0) {
+    vision::Extraction extraction = ask(for_jpegs, jpeg_process_, file, reading);
+    if (const auto* refusal = std::get_if<vision::Refusal>(&extraction);
+        refusal == nullptr || refusal->kind != Kind::unsupported) {
+      return extraction;
+    }
+  }
+  return ask(options_.program, process_, file, reading);
+}
+
+vision::Extraction Extractor::ask(const std::filesystem::path& program, std::unique_ptr<Process>& process, int file,
+                                  vision::Reading reading) const {
   try {
-    if (!process_) {
-      process_ = std::make_unique<Process>(options_);
+    if (!process || process->has_ended()) {
+      process = std::make_unique<Process>(program, options_);
     }
     const OwnedDescriptor answer(or_throw(memfd_create("answer", MFD_CLOEXEC), "memfd_create"));
-    process_->send({reading, options_.cpu_time_limit}, {.picture = file, .answer = answer.number()});
-    const std::optional<int> status = process_->await_status(options_.longest_wait);
+    process->send({reading, options_.cpu_time_limit}, {.picture = file, .answer = answer.number()});
+    const std::optional<int> status = process->await_status(options_.longest_wait);
     if (status == 0) {
       return vision::parse_extraction(answer_in(answer));
     }
-    process_.reset();
+    process.reset();
     if (!status) {
       return vision::Refusal{Kind::busy, "this machine was too slow to read the picture in time; try again"};
     }
@@ -215,7 +239,7 @@ vision::Extraction Extractor::extract_open_file(int file, vision::Reading readin
     const vision::Extraction fallback = vision::parse_extraction(answer_in(answer));
     return refusal.kind != Kind::busy && std::holds_alternative<vision::Features>(fallback) ? fallback : refusal;
   } catch (const std::system_error& error) {
-    process_.reset();
+    process.reset();
     return short_of_resources(error);
   }
 }

@@ -15,6 +15,7 @@ namespace mosaic::app {
 std::filesystem::path extractor_beside_this_program();
 
 struct ExtractorOptions {
+  // A program of this name with "-jpeg" at its end, if there is one, is asked first about JPEGs. It starts far sooner.
   std::filesystem::path program = extractor_beside_this_program();
   size_t memory_limit_mib = 1536;
   // Past this a picture is too large.
@@ -42,9 +43,12 @@ class Extractor {
   class Process;
 
   vision::Extraction extract_open_file(int file, vision::Reading reading);
+  vision::Extraction ask(const std::filesystem::path& program, std::unique_ptr<Process>& process, int file,
+                         vision::Reading reading) const;
 
   ExtractorOptions options_;
   std::unique_ptr<Process> process_;
+  std::unique_ptr<Process> jpeg_process_;
 };
 
 }  // namespace mosaic::app

@@ -128,7 +128,7 @@ Picture read_bmp(std::string_view file, Wish wish) {
                  .copy();
   }
   set_profile(stored, parts.profile);
-  return to_picture(stored, Shape::of(stored), wish.pixels);
+  return to_picture(stored, shape_of(stored), wish.pixels);
 }
 
 }  // namespace mosaic::extractor

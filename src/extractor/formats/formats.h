@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <string_view>
 
-#include "extractor/picture.h"
+#include "extractor/formats/stored_picture.h"
 #include "extractor/refused.h"
 
 namespace mosaic::extractor {

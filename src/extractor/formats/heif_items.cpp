@@ -44,10 +44,18 @@ ByteReader next_box(ByteReader& boxes, std::string_view wanted) {
   return ByteReader({});
 }
 
-// Both by the number of the item.
+// All by the number of the item.
 struct Items {
   std::map<uint64_t, CodedItem> coded;
   std::set<uint64_t> visible_pictures;
+  // The data of each.
+  std::map<uint64_t, std::string_view> grids;
+  std::map<uint64_t, std::vector<Box>> properties;
+  // Those that it is derived from.
+  std::map<uint64_t, std::vector<uint64_t>> parts;
+  // Those that have an alpha, a depth map or the like.
+  std::set<uint64_t> with_companions;
+  uint64_t primary = 0;
 };
 
 Items read_items(ByteReader meta) {
@@ -63,6 +71,9 @@ Items read_items(ByteReader meta) {
     if (type == "hvc1" || type == "av01") {
       items.coded[item].codec = type == "hvc1" ? CodedItem::Codec::hevc : CodedItem::Codec::av1;
     }
+    if (type == "grid") {
+      items.grids[item];
+    }
     const bool is_hidden = (head & 1) != 0;
     if (!is_hidden && (items.coded.contains(item) || type == "grid" || type == "iden" || type == "iovl")) {
       items.visible_pictures.insert(item);
@@ -72,6 +83,8 @@ Items read_items(ByteReader meta) {
 }
 
 void add_pieces(ByteReader meta, std::string_view file, Items& items) {
+  ByteReader rest = meta;
+  const std::string_view own_data = next_box(rest, "idat").rest();
   ByteReader places = next_box(meta, "iloc");
   const uint64_t version = read_version(places);
   const uint64_t widths = read_number(places, 2);
@@ -81,22 +94,27 @@ void add_pieces(ByteReader meta, std::string_view file, Items& items) {
   const size_t index_bytes = version == 0 ? 0 : widths & 15;
   const size_t item_bytes = version < 2 ? 2 : 4;
   for (uint64_t left = read_number(places, item_bytes); left > 0 && places.ok() && length_bytes > 0; --left) {
-    const auto item = items.coded.find(read_number(places, item_bytes));
+    const uint64_t number = read_number(places, item_bytes);
+    const auto item = items.coded.find(number);
     const bool counts_from_file_start = version == 0 || (read_number(places, 2) & 15) == 0;
+    const std::string_view source = counts_from_file_start ? file : own_data;
     places.take(2);
     const uint64_t base = read_number(places, base_bytes);
     for (uint64_t extents = read_number(places, 2); extents > 0 && places.ok(); --extents) {
       places.take(index_bytes);
       const uint64_t offset = base + read_number(places, offset_bytes);
       const uint64_t length = read_number(places, length_bytes);
+      const std::string_view piece = source.substr(std::min(offset, source.size()), length);
       if (item != items.coded.end() && counts_from_file_start) {
-        item->second.pieces.push_back(file.substr(std::min(offset, file.size()), length));
+        item->second.pieces.push_back(piece);
+      } else if (const auto grid = items.grids.find(number); grid != items.grids.end() && grid->second.empty()) {
+        grid->second = piece;
       }
     }
   }
 }
 
-void add_configurations(ByteReader meta, Items& items) {
+void add_properties(ByteReader meta, Items& items) {
   ByteReader boxes = next_box(meta, "iprp");
   std::vector<Box> properties;
   for (ByteReader all = next_box(boxes, "ipco"); !all.done();) {
@@ -106,21 +124,25 @@ void add_configurations(ByteReader meta, Items& items) {
   const uint64_t head = read_number(links, 4);
   const bool is_wide = (head & 1) != 0;
   for (uint64_t left = read_number(links, 4); left > 0 && links.ok(); --left) {
-    const auto item = items.coded.find(read_number(links, (head >> 24) == 0 ? 2 : 4));
+    const uint64_t number = read_number(links, (head >> 24) == 0 ? 2 : 4);
+    const auto item = items.coded.find(number);
     for (uint64_t count = read_number(links, 1); count > 0; --count) {
       const size_t index = (is_wide ? read_number(links, 2) & 0x7FFF : read_number(links, 1) & 0x7F) - 1;
-      if (item != items.coded.end() && index < properties.size() && properties[index].type == "hvcC") {
+      if (index >= properties.size()) {
+        continue;
+      }
+      items.properties[number].push_back(properties[index]);
+      if (item != items.coded.end() && properties[index].type == "hvcC") {
         item->second.configuration = properties[index].body.rest();
       }
     }
   }
 }
 
-void mark_shown(ByteReader meta, uint32_t page, Items& items) {
+void add_references(ByteReader meta, Items& items) {
   ByteReader rest = meta;
   ByteReader references = next_box(rest, "iref");
   const size_t item_bytes = read_version(references) == 0 ? 2 : 4;
-  std::map<uint64_t, std::vector<uint64_t>> parts;
   while (!references.done()) {
     auto [type, reference] = next_box(references);
     const uint64_t from = read_number(reference, item_bytes);
@@ -128,11 +150,29 @@ void mark_shown(ByteReader meta, uint32_t page, Items& items) {
       items.visible_pictures.erase(from);
     }
     for (reference.take(2); type == "dimg" && !reference.done();) {
-      parts[from].push_back(read_number(reference, item_bytes));
+      items.parts[from].push_back(read_number(reference, item_bytes));
+    }
+    while (type == "auxl" && !reference.done()) {
+      items.with_companions.insert(read_number(reference, item_bytes));
     }
   }
   ByteReader primary = next_box(meta, "pitm");
-  std::vector<uint64_t> pages{read_number(primary, read_version(primary) == 0 ? 2 : 4)};
+  items.primary = read_number(primary, read_version(primary) == 0 ? 2 : 4);
+}
+
+Items items_of(std::string_view file) {
+  ByteReader boxes(file);
+  ByteReader meta = next_box(boxes, "meta");
+  read_version(meta);
+  Items items = read_items(meta);
+  add_pieces(meta, file, items);
+  add_properties(meta, items);
+  add_references(meta, items);
+  return items;
+}
+
+void mark_shown(uint32_t page, Items& items) {
+  std::vector<uint64_t> pages{items.primary};
   items.visible_pictures.erase(pages.front());
   pages.insert(pages.end(), items.visible_pictures.begin(), items.visible_pictures.end());
 
@@ -140,11 +180,47 @@ void mark_shown(ByteReader meta, uint32_t page, Items& items) {
   for (size_t next = 0; next < shown.size(); ++next) {
     if (const auto item = items.coded.find(shown[next]); item != items.coded.end()) {
       item->second.is_shown = true;
-    } else if (const auto own = parts.extract(shown[next])) {
+    } else if (const auto own = items.parts.extract(shown[next])) {
       shown.insert(shown.end(), own.mapped().begin(), own.mapped().end());
     }
   }
 }
+
+cv::Size read_size(ByteReader& reader, size_t bytes) {
+  // Far past the limit on a side.
+  constexpr uint64_t kLongest = 1 << 24;
+  const auto length = [&] { return static_cast<int>(std::min(read_number(reader, bytes), kLongest)); };
+  return {length(), length()};
+}
+
+struct Properties {
+  explicit Properties(const std::vector<Box>& boxes) {
+    for (auto [type, body] : boxes) {
+      configurations += type == "hvcC" ? 1 : 0;
+      is_cropped |= type == "clap";
+      if (type == "ispe") {
+        read_version(body);
+        size = read_size(body, 4);
+      } else if (type == "colr" && body.take(4) == "nclx") {
+        body.take(4);
+        colours = {static_cast<int>(read_number(body, 2)), read_number(body, 1) >= 0x80};
+      } else if (type == "irot") {
+        for (uint64_t quarters = read_number(body, 1) & 3; quarters > 0; --quarters) {
+          turn = turn.then_anticlockwise();
+        }
+      } else if (type == "imir") {
+        bool& flips = (read_number(body, 1) & 1) != 0 ? turn.flips_across : turn.flips_down;
+        flips = !flips;
+      }
+    }
+  }
+
+  cv::Size size;
+  std::optional<Colours> colours;
+  Turn turn;
+  int configurations = 0;
+  bool is_cropped = false;
+};
 
 }  // namespace
 
@@ -158,14 +234,43 @@ bool has_whole_boxes(std::string_view file) {
   return boxes.ok();
 }
 
+std::optional<HeicLayout> plain_layout_of(std::string_view file) {
+  Items items = items_of(file);
+  const Properties whole(items.properties[items.primary]);
+  HeicLayout layout{.size = whole.size, .turn = whole.turn};
+  const bool is_grid = items.grids.contains(items.primary);
+  for (const uint64_t number : is_grid ? items.parts[items.primary] : std::vector{items.primary}) {
+    const Properties own(items.properties[number]);
+    CodedItem& tile = layout.tiles.emplace_back(items.coded[number]);
+    tile.size = own.size;
+    tile.colours = own.colours;
+    if (tile.codec != CodedItem::Codec::hevc || tile.pieces.empty() || own.configurations != 1 || own.is_cropped ||
+        tile.size.empty() || tile.size != layout.tiles.front().size ||
+        (is_grid && (own.turn != Turn() || items.with_companions.contains(number)))) {
+      return std::nullopt;
+    }
+  }
+  if (layout.tiles.empty() || whole.is_cropped) {
+    return std::nullopt;
+  }
+  const cv::Size tile = layout.tiles.front().size;
+  const int rows = (whole.size.height + tile.height - 1) / tile.height;
+  layout.columns = (whole.size.width + tile.width - 1) / tile.width;
+  if (is_grid) {
+    ByteReader grid(items.grids[items.primary]);
+    const uint64_t version_and_flags = read_number(grid, 2);
+    if (version_and_flags > 1 || read_size(grid, 1) != cv::Size(rows - 1, layout.columns - 1) ||
+        read_size(grid, 2 << version_and_flags) != whole.size ||
+        std::ssize(layout.tiles) != int64_t{rows} * layout.columns) {
+      return std::nullopt;
+    }
+  }
+  return layout;
+}
+
 std::vector<CodedItem> coded_items_of_heif(std::string_view file, uint32_t page) {
-  ByteReader boxes(file);
-  ByteReader meta = next_box(boxes, "meta");
-  read_version(meta);
-  Items items = read_items(meta);
-  add_pieces(meta, file, items);
-  add_configurations(meta, items);
-  mark_shown(meta, page, items);
+  Items items = items_of(file);
+  mark_shown(page, items);
   const auto coded = std::views::values(items.coded);
   return {coded.begin(), coded.end()};
 }

@@ -115,7 +115,7 @@ cv::Mat read_frame(std::string_view file, const Chunks& chunks, const Frame& fra
   }
   append_chunk(still, "IEND", "");
   const VImage stored = VImage::pngload_source(source_of(still), strictly());
-  Shape::of(stored).require_within_limits();
+  shape_of(stored).require_within_limits();
   return to_rgba(stored);
 }
 
@@ -166,7 +166,7 @@ cv::Mat play(std::string_view file, const Chunks& chunks, cv::Size size, uint32_
 
 Picture read_png(std::string_view file, Wish wish) {
   const VImage still = VImage::pngload_source(source_of(file), strictly());
-  const Shape shape = Shape::of(still);
+  const Shape shape = shape_of(still);
   shape.require_within_limits();
   const Chunks chunks = find_chunks(file);
   if (chunks.is_unclosed) {

@@ -124,8 +124,8 @@ void Blurring::make_batch() {
   for (int i = 0; i < kAbreast; ++i) {
     out[i] = made_ + i < height ? blurred_.row(made_ + i) : spare_.row(0);
   }
-  with_vectors(
-      [&]<int kLanes>() MOSAIC_KERNEL { blur_down<kLanes, kRadius>(rows + kRadius, weights_.data(), count, out); });
+  with_vectors([&]<int kLanes>()
+                   MOSAIC_KERNEL { blur_down<kLanes, kRadius>(rows + kRadius, weights_.data(), count, out); });
   for (const int end = std::min(made_ + kAbreast, height); made_ < end; ++made_) {
     fill_border(blurred_, made_);
   }

@@ -79,7 +79,9 @@ struct Gradients {
             load<kLanes>(pixels - stride) - load<kLanes>(pixels + stride)};
   }
 
-  MOSAIC_KERNEL Floats lengths() const { return __builtin_elementwise_sqrt((rightward * rightward) + (upward * upward)); }
+  MOSAIC_KERNEL Floats lengths() const {
+    return __builtin_elementwise_sqrt((rightward * rightward) + (upward * upward));
+  }
 
   // Anticlockwise from the x axis.
   MOSAIC_KERNEL Floats degrees() const {

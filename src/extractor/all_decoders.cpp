@@ -1,11 +1,8 @@
-#include "extractor/decode.h"
-
 #include <fmt/format.h>
 
 #include <array>
-#include <opencv2/core.hpp>
 
-#include "extractor/colour_profile.h"
+#include "extractor/decoders.h"
 #include "extractor/formats/formats.h"
 #include "extractor/formats/libvips.h"
 #include "vision/unread_formats.h"
@@ -17,14 +14,10 @@ using vips::VImage;
 using Signature = vision::FileSignature;
 using namespace std::string_view_literals;
 
-// Features depend on brightness alone, and do not notice a smaller change. So most photographs in Display P3 or Adobe
-// RGB need no conversion, and have one id with or without their profile. See journal/reading-files.md.
-constexpr double kNoticeableBrightnessChange = 16;
-
 constexpr auto kVideos = std::to_array<Signature>({{4, "ftypisom"}, {4, "ftypmp4"}, {4, "ftypqt  "}});
 
 constexpr auto kFormats = std::to_array<std::pair<Signature, Reader>>({
-    {{0, "\xFF\xD8"}, read_jpeg},
+    {{0, vision::kJpegSignature}, read_jpeg},
     {{0, "\x89PNG\r\n\x1A\n"}, read_png},
     {{0, "II*\0"sv}, read_tiff},
     {{0, "MM\0*"sv}, read_tiff},
@@ -62,22 +55,6 @@ Reader reader_of(std::string_view file) {
                 "one of those");
 }
 
-template <typename Read>
-Picture explaining_failures(const Read& read) {
-  vips_error_clear();
-  try {
-    return read();
-  } catch (const vips::VError& error) {
-    throw Refused::from_library(error.what());
-  } catch (const cv::Exception& error) {
-    throw Refused::from_library(error.what());
-  } catch (const std::bad_alloc&) {
-    throw Refused::out_of_memory();
-  }
-}
-
-}  // namespace
-
 void load_decoder_for(std::string_view file) {
   if (const Reader reader = reader_of(file); reader == read_heif) {
     add_heif_loader();
@@ -86,30 +63,35 @@ void load_decoder_for(std::string_view file) {
   }
 }
 
-Picture decode(std::string_view file, Wish wish) {
-  Picture picture = explaining_failures([&] { return reader_of(file)(file, wish); });
-  if (const ColourProfile profile(picture.profile);
-      profile.change_of(picture.rgba).brightness > kNoticeableBrightnessChange) {
-    picture.rgba = profile.to_srgb(picture.rgba);
-    picture.profile.clear();
+// As features version 1 saw the file, mistakes included: listings made then have ids that follow from this.
+Picture decode_as_version_1(std::string_view file) {
+  const vips::VSource source = source_of(file);
+  const Shape shape = shape_of(VImage::new_from_source(source, ""));
+  shape.require_within_limits();
+  const int side = shape.working_side(kWorkingPixels);
+  VImage small = VImage::thumbnail_source(
+      source, side, VImage::option()->set("height", side)->set("option_string", "fail_on=truncated"));
+  if (small.bands() == 1 && vips_band_format_isfloat(small.format()) != FALSE) {
+    small = small.copy_memory();
+    small = small.max() < 2 ? small * 255 : small;
   }
-  return picture;
+  return Picture{.rgba = to_rgba(small)};
 }
 
-Picture decode_as_version_1(std::string_view file) {
-  return explaining_failures([&] {
-    const vips::VSource source = source_of(file);
-    const Shape shape = Shape::of(VImage::new_from_source(source, ""));
-    shape.require_within_limits();
-    const int side = shape.working_side(kWorkingPixels);
-    VImage small = VImage::thumbnail_source(
-        source, side, VImage::option()->set("height", side)->set("option_string", "fail_on=truncated"));
-    if (small.bands() == 1 && vips_band_format_isfloat(small.format()) != FALSE) {
-      small = small.copy_memory();
-      small = small.max() < 2 ? small * 255 : small;
-    }
-    return Picture{.rgba = to_rgba(small)};
-  });
+Picture decode(std::string_view file, Wish wish) {
+  vips_error_clear();
+  try {
+    return wish.version == 1 ? decode_as_version_1(file) : reader_of(file)(file, wish);
+  } catch (const vips::VError& error) {
+    throw Refused::from_library(error.what());
+  }
+}
+
+}  // namespace
+
+Decoders all_decoders() {
+  start_libvips();
+  return {.load_for = load_decoder_for, .decode = decode};
 }
 
 }  // namespace mosaic::extractor

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "extractor/picture.h"
+
+namespace mosaic::extractor {
+
+struct JpegHeader {
+  Shape shape;
+  // As EXIF counts.
+  int orientation = 1;
+  std::string profile;
+  bool is_cmyk = false;
+};
+
+// Is given the pixels of a JPEG that is neither grey nor RGB, at a size that suits the wish.
+using RareJpegReader = Picture (*)(const cv::Mat& pixels, const JpegHeader& header, Wish wish);
+
+// Throws Refused.
+Picture read_jpeg_with(RareJpegReader read_rare, std::string_view file, Wish wish);
+
+}  // namespace mosaic::extractor
