@@ -27,12 +27,19 @@ int run(int argc, char** argv) {
   const std::map<std::string, std::function<void(SearchedNetwork&)>> beginnings = {
       {"calm", [](SearchedNetwork&) {}},
       {"loss", [](SearchedNetwork& network) { network.set_loss(0.001); }},
+      {"kill_keeper", [](SearchedNetwork& network) { network.keeper(0).kill(); }},
+      {"slow_keeper", [](SearchedNetwork& network) { network.keeper(1).host.line().set_quality({.delay = 125ms}); }},
+      {"move_keeper", [](SearchedNetwork& network) { network.move_away_from(network.keeper(0)); }},
+      {"kill_peer", [](SearchedNetwork& network) { network.any_peer().kill(); }},
+      {"move_peer",
+       [](SearchedNetwork& network) { network.move_away_from(network.victim(network.any_peer().dht().self())); }},
   };
   CLI::App app("Prints a line for each spell. What one does to the network lasts through the later ones.");
   app.add_option("spells", spells)->check(CLI::IsMember(beginnings));
   app.add_option("--peers", shape.peers)->capture_default_str();
   app.add_option("--machines", shape.machines)->capture_default_str();
   app.add_option("--regions", shape.regions, "150 ms apart, with 20 to 30 ms inside each")->capture_default_str();
+  app.add_flag("--always-confirm", shape.always_confirm);
   app.add_option("--seed", shape.seed)->capture_default_str();
   app.add_option("--rate", searches_per_second, "Searches a second, over all peers")->capture_default_str();
   app.add_option("--seconds", seconds, "Of each spell")->capture_default_str();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "dht/key.h"
@@ -18,6 +19,12 @@ class ReplicaView {
   // `can_answer` trusts this peer's clock, which stands still in some frozen machines. This gives, in order, the keys
   // for which it then covers every write that was acknowledged before this call, whatever the clock did.
   virtual Future<std::vector<Key>> confirm(std::vector<Key> keys) = 0;
+  // About how long that takes for this peer's ranges. Nothing if it serves none.
+  virtual std::optional<Duration> time_to_confirm() const = 0;
+  // Nothing unless it `can_answer`. A majority of the voters has given promises that were asked for no earlier.
+  virtual std::optional<Time> leased_at(Key key) const = 0;
+  // How often this run has been admitted as a holder. While it stays the same, no range was lost and got back.
+  virtual uint32_t admissions() const = 0;
   // Counts work done for a key, so that busy ranges move or gain holders.
   virtual void count_read(Key key) = 0;
 };

@@ -24,7 +24,9 @@ struct Index::Parts {
         writer(runtime, dht, vocabulary),
         handovers(runtime, dht, store, vocabulary, writer, is_mending, options.handover_postings_per_second),
         census(runtime.clock, rpc, dht, store, traffic, handovers),
-        word_planner(runtime, {dht, store, vocabulary.known(), writer, handovers, traffic, census}, options) {}
+        word_planner(runtime, {dht, store, vocabulary.known(), writer, handovers, traffic, census}, options) {
+    vocabulary.on_heir([&reads = dht.reads()](Word heir) { reads.note_handover(heir); });
+  }
 
   storage::DiskStore& store;
   IsMending is_mending = [](Word /*word*/) { return false; };

@@ -122,6 +122,8 @@ void add_place_options(CLI::App& command, PeerSettings& settings) {
   command.add_flag_function(
       "--part-time", [&settings](int64_t count) { settings.node.dht.is_part_time = [count] { return count > 0; }; },
       "This machine is often off, so writes must not wait for it (default: if it sleeps)");
+  command.add_flag("--always-confirm", settings.node.dht.always_confirm,
+                   "Slower searches that stay right even if four or more machines are frozen together");
   command.add_flag("--allow-one-machine", settings.node.dht.allow_one_machine,
                    "For this run, let the network save writes on one machine though it has had three");
   command.add_option("--region", settings.node.dht.region, "Peers with one label are near each other")

@@ -84,7 +84,8 @@ void Confirmer::ask_again_after(Round& round, Duration wait) {
   round.again.set(std::min(context_.now() + wait, round.give_up_at), [this, &round, wait] {
     release_waiters(round, context_.now() >= round.give_up_at);
     if (!round.waiters.empty()) {
-      ask_again_after(round, std::max(ask(round, true), kPatienceGrowsBy * wait));
+      const bool is_paid = context_.rpc.retries().spend(transport::RetryAccount::Odds::best);
+      ask_again_after(round, std::max(is_paid ? ask(round, true) : 0s, kPatienceGrowsBy * wait));
     }
   });
 }
@@ -106,6 +107,19 @@ std::vector<const Member*> Confirmer::quickest_first(const Config& config, const
   std::vector<const Member*> voters;
   std::ranges::transform(ranked, std::back_inserter(voters), [](const auto& entry) { return entry.second; });
   return voters;
+}
+
+std::optional<Duration> Confirmer::usual_time() const {
+  std::optional<Duration> longest;
+  for (const auto& [first, replica] : std::as_const(replicas_).all()) {
+    if (replica.is_whole()) {
+      const std::vector<const Member*> voters = quickest_first(replica.config(), {});
+      for (size_t i = 0; i < voters.size() && i + 1 < replica.config().majority(); ++i) {
+        longest = std::max(longest, context_.rpc.round_trip(voters[i]->peer.address));
+      }
+    }
+  }
+  return longest;
 }
 
 Duration Confirmer::ask(Round& round, bool everyone) {

@@ -144,6 +144,7 @@ void Replicas::adopt_if_newer(const Config& config) {
   if (overruled_.overlap(config.range)) {
     make_leftover(replica);
   }
+  admissions_ += replica.is_newly_admitted() ? 1 : 0;
   // A plain fill only adds, so it would leave in an old copy whatever the other holders have deleted and forgotten.
   if (replica.is_newly_admitted() && replica.is_stale(context_.network_clock.seconds())) {
     give_up_copy(replica);
@@ -396,6 +397,10 @@ std::vector<transport::Contact> Replicas::contacts(const Config& config) const {
 bool Replicas::can_answer(Key key) const {
   const Replica* replica = containing(key);
   return replica != nullptr && replica->is_whole() && context_.now() < replica->lease_until();
+}
+
+std::optional<Time> Replicas::leased_at(Key key) const {
+  return can_answer(key) ? std::optional(containing(key)->lease_until() - kTrustedLease) : std::nullopt;
 }
 
 void Replicas::count_read(Key key) {

@@ -61,6 +61,9 @@ class Replicas : public ReplicaView {
 
   bool can_answer(Key key) const override;
   Future<std::vector<Key>> confirm(std::vector<Key> keys) override { return confirmer_.confirm(std::move(keys)); }
+  std::optional<Duration> time_to_confirm() const override { return confirmer_.usual_time(); }
+  std::optional<Time> leased_at(Key key) const override;
+  uint32_t admissions() const override { return admissions_; }
   void count_read(Key key) override;
 
  private:
@@ -91,6 +94,7 @@ class Replicas : public ReplicaView {
   Context& context_;
   std::function<void(Replica&, const std::optional<Config>&)> on_change_;
   std::map<Key, Replica> replicas_;
+  uint32_t admissions_ = 0;
   OverruledCopies overruled_{context_.store};
   Lineage lineage_{context_, replicas_};
   Confirmer confirmer_{context_, *this};

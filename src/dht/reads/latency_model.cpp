@@ -76,6 +76,11 @@ Duration LatencyModel::expected(const PeerInfo& peer) {
   return delay;
 }
 
+bool LatencyModel::is_much_further(const PeerInfo& far, const PeerInfo& near) {
+  const Duration usual = region_of(near).median.value();
+  return region_of(far).median.value() > (2 * usual) + kLeastMargin;
+}
+
 Duration LatencyModel::patience(const PeerInfo& peer) {
   const Region& region = region_of(peer);
   return std::max(region.tail.value(), (region.median.value() * 11 / 10) + kLeastMargin);

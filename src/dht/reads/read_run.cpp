@@ -30,14 +30,18 @@ constexpr size_t kUsualReads = 128;
 
 }  // namespace
 
-ReadContext::ReadContext(Runtime& runtime, transport::Rpc& rpc, Directory& directory, ReplicaView& replicas)
+ReadContext::ReadContext(Runtime& runtime, transport::Rpc& rpc, Directory& directory, ReplicaView& replicas,
+                         ReadOptions options)
     : clock(runtime.clock),
       network(runtime.network),
       rpc(rpc),
       directory(directory),
-      server(runtime.spare_cores, rpc, directory, replicas, counters),
+      options(options),
+      time(runtime, rpc, directory),
+      server(runtime.spare_cores, rpc, directory, replicas, time, counters),
       latency(runtime.clock, rpc, directory.self().region),
-      choice(directory, latency, runtime.random) {}
+      choice(directory, latency, runtime.random),
+      clocks(runtime, rpc, directory.peers(), replicas, latency) {}
 
 // The learned tail follows a rising load too slowly, and a hedge cannot help when all queues are long.
 Duration ReadContext::patience(const PeerInfo& holder) {
@@ -48,8 +52,10 @@ bool ReadContext::can_afford_haste() const {
   return !rpc.is_congested() && rpc.retries().balance() > transport::RetryAccount::kMostSaved / 4;
 }
 
-ReadRun::ReadRun(ReadContext& context, Time deadline, ReadSession::AnswerHandler on_answer)
+ReadRun::ReadRun(ReadContext& context, Time deadline, ReadSession::AnswerHandler on_answer,
+                 std::shared_ptr<ProofRun> proof)
     : context_(context),
+      proof_(std::move(proof)),
       began_(context.clock.now()),
       deadline_(deadline),
       on_answer_(std::move(on_answer)),
@@ -67,6 +73,9 @@ void ReadRun::add(ServiceId service, Key key, std::string_view question, uint64_
                     .question_size = static_cast<uint16_t>(question.size()),
                     .service = service});
   question_bytes_ += question;
+  if (proof_) {
+    proof_->expect_read_of(key);
+  }
   ++open_reads_;
   ++context_.counters.reads;
   enqueue(reads_.size() - 1);
@@ -79,6 +88,12 @@ void ReadRun::add(ServiceId service, Key key, std::string_view question, uint64_
   }
 }
 
+void ReadRun::renew_proof() {
+  if (proof_) {
+    proof_->renew();
+  }
+}
+
 Future<> ReadRun::finish() {
   const Promise<>& finished = finished_.emplace(context_.clock);
   if (open_reads_ == 0) {
@@ -87,10 +102,11 @@ Future<> ReadRun::finish() {
   return finished.future();
 }
 
-ServiceQuestion ReadRun::question_of(const Read& read) const {
+ServiceQuestion ReadRun::question_of(const Read& read, const Attempt& attempt) const {
   return {read.service,
           {read.key, std::string_view(question_bytes_).substr(read.question_start, read.question_size)},
-          read.is_hedged};
+          read.is_hedged,
+          attempt.stage.has_value()};
 }
 
 std::span<const uint32_t> ReadRun::reads_of(const Attempt& attempt) const {
@@ -174,6 +190,9 @@ void ReadRun::move_on(uint32_t index) {
   for (const uint32_t place : reads_of(attempt)) {
     if (Read& read = reads_[place]; !read.ended && read.attempt == index) {
       if (attempt.holder) {
+        if (!read.is_hedged && (late_.empty() || late_.back() != index)) {
+          late_.push_back(index);
+        }
         read.goes_twice = !std::exchange(read.is_hedged, true) && is_rare && context_.can_afford_haste();
         read.note_failure(false);
       }
@@ -217,7 +236,12 @@ void ReadRun::dispatch() {
       remote.push_back(attempt);
     }
   }
-  send_all(remote);
+  repeat_late_attempts(remote);
+  {
+    const SendTogether together(context_.network);
+    join_proof(std::span(attempts_).subspan(first_new));
+    send_all(remote);
+  }
   for (const uint32_t read : batch) {
     if (std::exchange(reads_[read].goes_twice, false) && attempts_[reads_[read].attempt].holder) {
       enqueue(read);
@@ -239,6 +263,46 @@ uint32_t ReadRun::open_attempt(std::optional<PeerInfo> holder, std::span<const u
     reads_[read].attempt = attempt;
   }
   return attempt;
+}
+
+void ReadRun::repeat_late_attempts(std::vector<uint32_t>& to_send) {
+  for (const uint32_t late : std::exchange(late_, {})) {
+    const PeerInfo holder = attempts_[late].holder.value_or(PeerInfo{});
+    std::vector<uint32_t> gone_far;
+    std::ranges::copy_if(reads_of(attempts_[late]), std::back_inserter(gone_far), [&](uint32_t place) {
+      const Read& read = reads_[place];
+      const std::optional<PeerInfo> other = read.ended ? std::nullopt : attempts_[read.attempt].holder;
+      return other && context_.latency.is_much_further(*other, holder);
+    });
+    if (!gone_far.empty() && context_.can_afford_haste() && context_.rpc.retries().spend(Odds::best)) {
+      ++context_.counters.hedge_messages;
+      to_send.push_back(attempts_.size());
+      attempts_.push_back({.holder = holder,
+                           .first = static_cast<uint32_t>(attempted_.size()),
+                           .count = static_cast<uint32_t>(gone_far.size()),
+                           .is_paid = true});
+      for (const uint32_t read : gone_far) {
+        attempted_.push_back(read);
+        reads_[read].goes_twice = false;
+      }
+    }
+  }
+}
+
+void ReadRun::join_proof(std::span<Attempt> attempts) {
+  if (!proof_ || !proof_->takes_leases()) {
+    return;
+  }
+  context_.holders.clear();
+  for (const Attempt& attempt : attempts) {
+    if (attempt.holder) {
+      context_.holders.push_back(*attempt.holder);
+    }
+  }
+  const ProofRun::StageNumber stage = proof_->prepare_to_ask(context_.holders);
+  for (Attempt& attempt : attempts) {
+    attempt.stage = proof_->takes_leases() ? std::optional(stage) : std::nullopt;
+  }
 }
 
 bool ReadRun::pay_for(Attempt& attempt) {
@@ -288,17 +352,18 @@ void ReadRun::rest(uint32_t index) {
 void ReadRun::answer_locally(uint32_t index) {
   context_.questions.clear();
   for (const uint32_t read : reads_of(attempts_[index])) {
-    context_.questions.push_back(question_of(reads_[read]));
+    context_.questions.push_back(question_of(reads_[read], attempts_[index]));
   }
   context_.counters.local_reads += context_.questions.size();
-  if (!context_.server.must_wait(context_.questions)) {
-    take_reply(index, context_.server.answer(context_.questions));
+  const Incarnation self = context_.directory.self().incarnation;
+  if (const std::optional<std::string> reply = context_.server.answer_now(context_.questions)) {
+    take_reply(index, self, *reply);
     return;
   }
   context_.server.answer_later(request_of(attempts_[index]),
-                               [weak = weak_from_this(), index](const std::string& reply) {
+                               [weak = weak_from_this(), index, self](const std::string& reply) {
                                  if (const std::shared_ptr<ReadRun> run = weak.lock()) {
-                                   run->on_reply(index, reply);
+                                   run->on_reply(index, self, reply);
                                  }
                                });
 }
@@ -308,7 +373,7 @@ std::string ReadRun::request_of(const Attempt& attempt) const {
   std::string request;
   request.reserve(reads.size() * (kQuestionHeaderBytes + reads_[reads.front()].question_size));
   for (const uint32_t read : reads) {
-    pack_question(request, question_of(reads_[read]));
+    pack_question(request, question_of(reads_[read], attempt));
   }
   return request;
 }
@@ -326,7 +391,6 @@ void ReadRun::send_all(std::span<const uint32_t> attempts) {
       std::ranges::copy(std::exchange(alike, {}), std::back_inserter(further->second));
     }
   }
-  const SendTogether together(context_.network);
   for (const auto& [region, alike] : by_region) {
     if (alike.empty()) {
       continue;
@@ -372,7 +436,7 @@ void ReadRun::send(uint32_t index, Duration patience, bool in_volley) {
       }
       if (run) {
         // The empty body of a `busy` declines every read.
-        run->on_reply(index, reply->body);
+        run->on_reply(index, reply->from, reply->body);
       }
     }
     context.calls.erase(call);
@@ -393,13 +457,13 @@ void ReadRun::leave_volley(Attempt& attempt, bool as_straggler) {
   }
 }
 
-void ReadRun::on_reply(uint32_t index, std::string_view reply) {
+void ReadRun::on_reply(uint32_t index, Incarnation from, std::string_view reply) {
   if (const std::optional<uint32_t> volley = attempts_[index].volley) {
     leave_volley(attempts_[index], volleys_[*volley].awaits_only_stragglers());
     volleys_[*volley].note_reply(attempts_[index].place_in_volley, context_.clock.now());
   }
   will_advance_ = true;
-  take_reply(index, reply);
+  take_reply(index, from, reply);
   if (nearly_done_ && !volleys_.empty() && std::ranges::all_of(volleys_, &Volley::awaits_only_stragglers) &&
       context_.can_afford_haste()) {
     std::exchange(nearly_done_, nullptr)();
@@ -407,8 +471,11 @@ void ReadRun::on_reply(uint32_t index, std::string_view reply) {
   advance();
 }
 
-void ReadRun::take_reply(uint32_t index, std::string_view reply) {
+void ReadRun::take_reply(uint32_t index, Incarnation from, std::string_view reply) {
   attempts_[index].due = Time::max();
+  const std::optional<ProofRun::StageNumber> stage = attempts_[index].stage;
+  const TimeNote note = stage ? take_time_note(reply) : TimeNote{};
+  keys_answered_.clear();
   ReplyReader reader(reply);
   bool redirected = false;
   bool has_helped = false;
@@ -422,6 +489,7 @@ void ReadRun::take_reply(uint32_t index, std::string_view reply) {
     }
     if (Read& read = reads_[place]; !read.ended && item.verdict == Verdict::answered) {
       has_helped = true;
+      keys_answered_.push_back(read.key);
       end(place, item.bytes);
     } else if (!read.ended && read.attempt == index) {
       const RouteRow* route = context_.directory.routes().find(read.key);
@@ -439,6 +507,9 @@ void ReadRun::take_reply(uint32_t index, std::string_view reply) {
   }
   context_.counters.redirects += redirected ? 1 : 0;
   const Attempt& attempt = attempts_[index];
+  if (stage && attempt.holder) {
+    proof_->hear(*stage, *attempt.holder, from, note, keys_answered_);
+  }
   if (has_helped && attempt.is_paid && !context_.rpc.is_congested()) {
     context_.rpc.retries().note_rescue();
   } else if (!has_helped && has_declined && attempt.holder) {

@@ -9,17 +9,20 @@
 #include <string_view>
 #include <vector>
 
+#include "dht/reads/clock_choice.h"
 #include "dht/reads/holder_choice.h"
 #include "dht/reads/latency_model.h"
+#include "dht/reads/proof_run.h"
 #include "dht/reads/read_server.h"
 #include "dht/reads/reads.h"
+#include "dht/reads/recent_handovers.h"
 #include "dht/reads/volley.h"
 
 namespace mosaic::dht {
 
 // What all of a peer's sessions share.
 struct ReadContext {
-  ReadContext(Runtime& runtime, transport::Rpc& rpc, Directory& directory, ReplicaView& replicas);
+  ReadContext(Runtime& runtime, transport::Rpc& rpc, Directory& directory, ReplicaView& replicas, ReadOptions options);
 
   // After how long a message to the holder is hedged.
   Duration patience(const PeerInfo& holder);
@@ -30,23 +33,29 @@ struct ReadContext {
   Network& network;
   transport::Rpc& rpc;
   Directory& directory;
+  const ReadOptions options;
   ReadCounters counters;
+  Timekeeping time;
   ReadServer server;
   LatencyModel latency;
   HolderChoice choice;
+  ClockChoice clocks;
+  RecentHandovers handovers;
   // Calls outlive their sessions, because the replies that come too late are the ones that show the tail.
   std::list<transport::Rpc::Call> calls;
   // Kept between uses for their capacity.
   std::vector<HolderChoice::Wish> wishes;
   std::vector<ServiceQuestion> questions;
+  std::vector<PeerInfo> holders;
 };
 
 // The state of one ReadSession.
 class ReadRun : public std::enable_shared_from_this<ReadRun> {
  public:
-  ReadRun(ReadContext& context, Time deadline, ReadSession::AnswerHandler on_answer);
+  ReadRun(ReadContext& context, Time deadline, ReadSession::AnswerHandler on_answer, std::shared_ptr<ProofRun> proof);
 
   void add(ServiceId service, Key key, std::string_view question, uint64_t tag);
+  void renew_proof();
   void when_nearly_done(std::function<void()> callback) { nearly_done_ = std::move(callback); }
   Future<> finish();
 
@@ -89,14 +98,19 @@ class ReadRun : public std::enable_shared_from_this<ReadRun> {
     std::optional<uint32_t> volley{};
     uint32_t place_in_volley = 0;
     bool is_paid = false;
+    // Only if its answers may rest on leases.
+    std::optional<ProofRun::StageNumber> stage{};
   };
 
-  ServiceQuestion question_of(const Read& read) const;
+  ServiceQuestion question_of(const Read& read, const Attempt& attempt) const;
   void enqueue(uint32_t read);
   // Sends what is queued, then ends the session or sets its timer.
   void advance();
   void dispatch();
   uint32_t open_attempt(std::optional<PeerInfo> holder, std::span<const uint32_t> reads);
+  // A near holder that is late has probably only lost a datagram, so it is asked again beside a far one.
+  void repeat_late_attempts(std::vector<uint32_t>& to_send);
+  void join_proof(std::span<Attempt> attempts);
   std::string request_of(const Attempt& attempt) const;
   void send_all(std::span<const uint32_t> attempts);
   void send(uint32_t attempt, Duration patience, bool in_volley);
@@ -110,13 +124,14 @@ class ReadRun : public std::enable_shared_from_this<ReadRun> {
   bool pay_for(Attempt& attempt);
   Time next_beat(Duration gap) const;
   void rest(uint32_t attempt);
-  void on_reply(uint32_t attempt, std::string_view reply);
-  void take_reply(uint32_t attempt, std::string_view reply);
+  void on_reply(uint32_t attempt, Incarnation from, std::string_view reply);
+  void take_reply(uint32_t attempt, Incarnation from, std::string_view reply);
   void on_timer();
   void move_on(uint32_t attempt);
   void end(uint32_t read, std::optional<std::string_view> answer);
 
   ReadContext& context_;
+  const std::shared_ptr<ProofRun> proof_;
   const Time began_;
   const Time deadline_;
   ReadSession::AnswerHandler on_answer_;
@@ -127,6 +142,10 @@ class ReadRun : public std::enable_shared_from_this<ReadRun> {
   std::vector<Attempt> attempts_;
   std::vector<uint32_t> attempted_;
   std::vector<Volley> volleys_;
+  // The first tries that have been given up on since the last dispatch.
+  std::vector<uint32_t> late_;
+  // Of the reply that is being taken.
+  std::vector<Key> keys_answered_;
   size_t open_reads_ = 0;
   // Whether `advance` is sure to run soon.
   bool will_advance_ = false;

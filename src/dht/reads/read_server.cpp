@@ -15,18 +15,20 @@ namespace {
 // An item's header is its size, shifted past its verdict.
 constexpr int kVerdictBits = 8;
 constexpr uint8_t kHedgeBit = 0x80;
+constexpr uint8_t kLeaseBit = 0x40;
 constexpr size_t kUsualAnswerBytes = 256;
 // Leaves room for the header that says `deferred`.
-constexpr size_t kMaxReplyBytes = transport::kMaxMessageBytes - sizeof(uint32_t);
+constexpr size_t kMaxReplyBytes = transport::kMaxMessageBytes - sizeof(uint32_t) - TimeNote::kBytes;
 
 bool parse_request(std::string_view request, std::vector<ServiceQuestion>& questions) {
   questions.clear();
   ByteReader reader(request);
   while (!reader.done()) {
     const auto service = reader.read<uint8_t>();
-    questions.push_back({static_cast<ServiceId>(service & ~kHedgeBit),
+    questions.push_back({static_cast<ServiceId>(service & ~(kHedgeBit | kLeaseBit)),
                          {reader.read<Key>(), reader.take(reader.read<uint16_t>())},
-                         (service & kHedgeBit) != 0});
+                         (service & kHedgeBit) != 0,
+                         (service & kLeaseBit) != 0});
   }
   return reader.ok();
 }
@@ -42,10 +44,21 @@ void list_first_run(std::span<const ServiceQuestion> questions, std::vector<Ques
 }  // namespace
 
 void pack_question(std::string& request, const ServiceQuestion& asked) {
-  append(request, static_cast<uint8_t>(static_cast<uint8_t>(asked.service) | (asked.is_hedge ? kHedgeBit : 0)));
+  append(request, static_cast<uint8_t>(static_cast<uint8_t>(asked.service) | (asked.is_hedge ? kHedgeBit : 0) |
+                                       (asked.may_rest_on_lease ? kLeaseBit : 0)));
   append(request, asked.question.key);
   append(request, static_cast<uint16_t>(asked.question.bytes.size()));
   request += asked.question.bytes;
+}
+
+TimeNote take_time_note(std::string_view& reply) {
+  if (reply.size() < TimeNote::kBytes) {
+    reply = {};
+    return {};
+  }
+  ByteReader reader(reply.substr(reply.size() - TimeNote::kBytes));
+  reply.remove_suffix(TimeNote::kBytes);
+  return TimeNote::read(reader);
 }
 
 ReplyReader::Item ReplyReader::next() {
@@ -63,8 +76,9 @@ ReplyReader::Item ReplyReader::next() {
 }
 
 ReadServer::ReadServer(SpareCores& spare_cores, transport::Rpc& rpc, Directory& directory, ReplicaView& replicas,
-                       ReadCounters& counters)
-    : spare_cores_(spare_cores), directory_(directory), replicas_(replicas), counters_(counters) {
+                       const Timekeeping& time, ReadCounters& counters)
+    : spare_cores_(spare_cores), directory_(directory), replicas_(replicas), time_(time), counters_(counters) {
+  rpc.serve(kRecheckMethod, [this](transport::Request request) { waiting_.spawn(recheck(std::move(request))); });
   rpc.serve(kReadMethod, [this](transport::Request request) { on_request(std::move(request)); });
 }
 
@@ -86,21 +100,61 @@ void ReadServer::on_request(transport::Request request) {
   if (!parse_request(request.body, parsed_)) {
     return;
   }
-  if (must_wait(parsed_)) {
-    answer_later(std::move(request.body), std::move(request.reply));
+  if (std::optional<std::string> reply = answer_now(parsed_)) {
+    request.reply(std::move(*reply));
   } else {
-    request.reply(answer(parsed_));
+    answer_later(std::move(request.body), std::move(request.reply));
   }
 }
 
-bool ReadServer::must_wait(std::span<const ServiceQuestion> questions) {
-  return std::ranges::any_of(questions, [this](const ServiceQuestion& asked) { return awaits_confirmation(asked); }) ||
-         should_answer_aside(questions);
+Task<> ReadServer::recheck(transport::Request request) {
+  ByteReader reader(request.body);
+  const auto admissions = reader.read<uint32_t>();
+  std::vector<Key> keys;
+  while (!reader.done()) {
+    keys.push_back(reader.read<Key>());
+  }
+  const std::vector<Key> confirmed = co_await replicas_.confirm(keys);
+  const bool passes = reader.ok() && confirmed.size() == keys.size() && replicas_.admissions() == admissions;
+  request.reply(std::string(passes ? kRecheckPassed : ""));
 }
 
-bool ReadServer::awaits_confirmation(const ServiceQuestion& asked) const {
-  const ReadService* service = find(asked.service);
-  return service != nullptr && service->must_be_confirmed && replicas_.can_answer(asked.question.key);
+std::optional<std::string> ReadServer::answer_now(std::span<const ServiceQuestion> questions) {
+  if (should_answer_aside(questions)) {
+    return std::nullopt;
+  }
+  const Footing footing = footing_for(questions);
+  return footing.confirmed.empty() ? std::optional(answer(questions, false, footing)) : std::nullopt;
+}
+
+ReadServer::Footing ReadServer::footing_for(std::span<const ServiceQuestion> questions) const {
+  Footing footing;
+  const bool may_rest_on_lease = !questions.empty() && questions.front().may_rest_on_lease;
+  for (const ServiceQuestion& asked : questions) {
+    const ReadService* service = find(asked.service);
+    const std::optional<Time> leased_at =
+        service != nullptr && service->must_be_confirmed ? replicas_.leased_at(asked.question.key) : std::nullopt;
+    if (!leased_at || (footing.leased_at && leased_at >= footing.leased_at)) {
+      continue;
+    }
+    if (may_rest_on_lease && time_.can_prove(*leased_at)) {
+      footing.leased_at = leased_at;
+    } else {
+      footing.confirmed.push_back(asked.question.key);
+    }
+  }
+  if (may_rest_on_lease) {
+    footing.note = time_.note(footing.leased_at);
+    footing.note->admissions = footing.leased_at ? std::optional(replicas_.admissions()) : std::nullopt;
+    footing.note->was_confirmed = !footing.confirmed.empty();
+  }
+  return footing;
+}
+
+bool ReadServer::supports(const Footing& footing, Key key) const {
+  return (footing.note && footing.note->admissions == replicas_.admissions() &&
+          replicas_.leased_at(key) >= footing.leased_at) ||
+         std::ranges::binary_search(footing.confirmed, key);
 }
 
 bool ReadServer::should_answer_aside(std::span<const ServiceQuestion> questions) {
@@ -122,14 +176,9 @@ Task<> ReadServer::wait_and_answer(std::string request, std::function<void(std::
   std::vector<ServiceQuestion> questions;
   questions.reserve(request.size() / kUsualQuestionBytes);
   parse_request(request, questions);
-  std::vector<Key> keys;
-  for (const ServiceQuestion& asked : questions) {
-    if (awaits_confirmation(asked)) {
-      keys.push_back(asked.question.key);
-    }
-  }
-  if (!keys.empty()) {
-    keys = co_await replicas_.confirm(std::move(keys));
+  Footing footing = footing_for(questions);
+  if (!footing.confirmed.empty()) {
+    footing.confirmed = co_await replicas_.confirm(std::move(footing.confirmed));
   }
   const bool is_prepared_aside = should_answer_aside(questions);
   if (is_prepared_aside) {
@@ -139,11 +188,11 @@ Task<> ReadServer::wait_and_answer(std::string request, std::function<void(std::
     list_first_run(questions, run);
     co_await find(questions.front().service)->prepare_aside(run);
   }
-  reply(answer(questions, is_prepared_aside, keys));
+  reply(answer(questions, is_prepared_aside, footing));
 }
 
 std::string ReadServer::answer(std::span<const ServiceQuestion> questions, bool first_run_is_prepared,
-                               std::span<const Key> confirmed) {
+                               const Footing& footing) {
   std::string out;
   out.reserve(questions.size() * kUsualAnswerBytes);
   described_.clear();
@@ -153,7 +202,7 @@ std::string ReadServer::answer(std::span<const ServiceQuestion> questions, bool 
     }
     const size_t start = out.size();
     append(out, uint32_t{0});
-    const Verdict verdict = append_answer(questions[index], confirmed, out);
+    const Verdict verdict = append_answer(questions[index], footing, out);
     if (out.size() > kMaxReplyBytes) {
       out.resize(start);
       append(out, static_cast<uint32_t>(Verdict::deferred));
@@ -162,6 +211,9 @@ std::string ReadServer::answer(std::span<const ServiceQuestion> questions, bool 
     const size_t size = out.size() - start - sizeof(uint32_t);
     const auto header = static_cast<uint32_t>((size << kVerdictBits) | static_cast<uint8_t>(verdict));
     std::memcpy(&out[start], &header, sizeof header);
+  }
+  if (footing.note) {
+    footing.note->append_to(out);
   }
   return out;
 }
@@ -176,12 +228,11 @@ void ReadServer::prepare(std::span<const ServiceQuestion> questions) {
   service->prepare(batch_);
 }
 
-Verdict ReadServer::append_answer(const ServiceQuestion& asked, std::span<const Key> confirmed, std::string& out) {
+Verdict ReadServer::append_answer(const ServiceQuestion& asked, const Footing& footing, std::string& out) {
   const Key key = asked.question.key;
   const ReadService* service = find(asked.service);
   const auto& withholds = withheld_[static_cast<size_t>(asked.service) % kServiceCount];
-  if (service != nullptr && !(withholds && withholds(key)) &&
-      (!service->must_be_confirmed || std::ranges::binary_search(confirmed, key))) {
+  if (service != nullptr && !(withholds && withholds(key)) && (!service->must_be_confirmed || supports(footing, key))) {
     const size_t start = out.size();
     service->answer(key, asked.question.bytes, out);
     // Only now: a pause during the read could have outlasted the lease.

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "dht/reads/reads.h"
+#include "dht/reads/timekeeping.h"
 #include "runtime/bytes.h"
 
 namespace mosaic::dht {
@@ -18,11 +19,17 @@ struct ServiceQuestion {
   Question question;
   // Another holder was asked first, and has not answered.
   bool is_hedge = false;
+  // The asker will judge the lease, so the reply ends with a TimeNote. It is the same for a whole message.
+  bool may_rest_on_lease = false;
 };
 
 inline constexpr size_t kUsualQuestionBytes = 72;
 
 void pack_question(std::string& request, const ServiceQuestion& asked);
+
+// Takes it off the reply's end. A reply that is too short for one becomes empty.
+TimeNote take_time_note(std::string_view& reply);
+inline constexpr std::string_view kRecheckPassed = "\1";
 
 enum class Verdict : uint8_t {
   answered,
@@ -51,32 +58,41 @@ class ReplyReader {
 class ReadServer {
  public:
   ReadServer(SpareCores& spare_cores, transport::Rpc& rpc, Directory& directory, ReplicaView& replicas,
-             ReadCounters& counters);
+             const Timekeeping& time, ReadCounters& counters);
 
   void serve(ServiceId id, ReadService service);
   void withhold(ServiceId id, std::function<bool(Key)> is_withheld);
-  // Whether the questions need `answer_later`, for the voters' word or for a spare core.
-  bool must_wait(std::span<const ServiceQuestion> questions);
-  // The reply to questions that need not wait.
-  std::string answer(std::span<const ServiceQuestion> questions) { return answer(questions, false, {}); }
+  // Nothing if the questions need `answer_later`, for the voters' word or for a spare core.
+  std::optional<std::string> answer_now(std::span<const ServiceQuestion> questions);
   // Takes the packed questions.
   void answer_later(std::string request, std::function<void(std::string)> reply);
 
  private:
+  // What shows that a message's answers are current, as it was when the message came.
+  struct Footing {
+    // The keys that need the voters' word, and then those that have it, in order.
+    std::vector<Key> confirmed;
+    // The oldest lease that the asker is left to judge.
+    std::optional<Time> leased_at;
+    std::optional<TimeNote> note;
+  };
+
   void on_request(transport::Request request);
+  Task<> recheck(transport::Request request);
+  Footing footing_for(std::span<const ServiceQuestion> questions) const;
+  bool supports(const Footing& footing, Key key) const;
   bool should_answer_aside(std::span<const ServiceQuestion> questions);
-  bool awaits_confirmation(const ServiceQuestion& asked) const;
-  std::string answer(std::span<const ServiceQuestion> questions, bool first_run_is_prepared,
-                     std::span<const Key> confirmed);
+  std::string answer(std::span<const ServiceQuestion> questions, bool first_run_is_prepared, const Footing& footing);
   Task<> wait_and_answer(std::string request, std::function<void(std::string)> reply);
   const ReadService* find(ServiceId id) const;
   void prepare(std::span<const ServiceQuestion> questions);
-  Verdict append_answer(const ServiceQuestion& asked, std::span<const Key> confirmed, std::string& out);
+  Verdict append_answer(const ServiceQuestion& asked, const Footing& footing, std::string& out);
   void append_route(Key key, std::string& out);
 
   SpareCores& spare_cores_;
   Directory& directory_;
   ReplicaView& replicas_;
+  const Timekeeping& time_;
   ReadCounters& counters_;
   std::array<ReadService, kServiceCount> services_;
   std::array<std::function<bool(Key)>, kServiceCount> withheld_;

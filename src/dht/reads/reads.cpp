@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "dht/directory/directory.h"
+#include "dht/reads/read_proof.h"
 #include "dht/reads/read_run.h"
 #include "dht/routing_methods.h"
 #include "runtime/check.h"
@@ -39,11 +40,18 @@ Task<> learn_route_from(ReadContext* context, PeerInfo holder, Key key, Time dea
 
 }  // namespace
 
-Reads::Reads(Runtime& runtime, transport::Rpc& rpc, Directory& directory, ReplicaView& replicas)
-    : context_(std::make_unique<ReadContext>(runtime, rpc, directory, replicas)) {}
+Reads::Reads(Runtime& runtime, transport::Rpc& rpc, Directory& directory, ReplicaView& replicas, ReadOptions options)
+    : context_(std::make_unique<ReadContext>(runtime, rpc, directory, replicas, options)) {}
 Reads::~Reads() = default;
 
-void Reads::serve(ServiceId id, ReadService service) { context_->server.serve(id, std::move(service)); }
+void Reads::serve(ServiceId id, ReadService service) {
+  if (service.must_be_confirmed && !context_->options.client_only) {
+    context_->time.begin_polling();
+  }
+  context_->server.serve(id, std::move(service));
+}
+
+void Reads::note_handover(Key key) { context_->handovers.add(key); }
 
 void Reads::withhold(ServiceId id, std::function<bool(Key)> is_withheld) {
   context_->server.withhold(id, std::move(is_withheld));
@@ -90,13 +98,16 @@ Task<std::vector<HolderAnswer>> Reads::read_all(ServiceId service, Key key, std:
   co_return answers;
 }
 
-ReadSession::ReadSession(Reads& reads, Time deadline, AnswerHandler on_answer)
-    : run_(std::make_shared<ReadRun>(*reads.context_, deadline, std::move(on_answer))) {}
+ReadSession::ReadSession(Reads& reads, Time deadline, AnswerHandler on_answer, ReadProof* proof)
+    : run_(std::make_shared<ReadRun>(*reads.context_, deadline, std::move(on_answer),
+                                     proof != nullptr ? proof->run_ : nullptr)) {}
 ReadSession::~ReadSession() = default;
 
 void ReadSession::add(ServiceId service, Key key, std::string_view question, uint64_t tag) {
   run_->add(service, key, question, tag);
 }
+
+void ReadSession::renew_proof() { run_->renew_proof(); }
 
 void ReadSession::when_nearly_done(std::function<void()> callback) { run_->when_nearly_done(std::move(callback)); }
 

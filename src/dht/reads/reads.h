@@ -19,6 +19,7 @@
 namespace mosaic::dht {
 
 class Directory;
+class ReadProof;
 class ReadRun;
 struct ReadContext;
 
@@ -47,7 +48,8 @@ struct ReadService {
   // Optional. Counts an answered question as demand, and says whether it is a reason to move the range. A hedge repeats
   // a question that was counted elsewhere, and never comes here.
   std::function<bool(const Question&)> count{};
-  // Its answers must not rest on a clock, so the holder first asks the voters. That takes one more round trip.
+  // Its answers must not rest on the holder's clock. Unless the asker has a ReadProof, the holder first asks the
+  // voters, which takes one more round trip.
   bool must_be_confirmed = false;
 };
 
@@ -55,6 +57,15 @@ struct HolderAnswer {
   PeerInfo holder;
   // Nothing if the holder was silent or does not serve the key.
   std::optional<std::string> answer;
+};
+
+struct ReadOptions {
+  // Nobody asks a client for the time, so it keeps none.
+  bool client_only = false;
+  // This peer's searches are then right however many clocks stand still. It is off because they take three times the
+  // datagrams, and across regions four times as long. Turn it on where four or more machines may be frozen together and
+  // are not one region of several. See journal/reads-without-confirmations.md.
+  bool always_confirm = false;
 };
 
 struct ReadCounters {
@@ -65,6 +76,10 @@ struct ReadCounters {
   uint64_t messages = 0;
   uint64_t hedge_messages = 0;
   uint64_t redirects = 0;
+  uint64_t proofs = 0;
+  // Those in which any answer waited for voters, at once or afterwards.
+  uint64_t proofs_with_confirmations = 0;
+  uint64_t failed_proofs = 0;
   // As a holder.
   uint64_t reads_served = 0;
   uint64_t messages_answered_aside = 0;
@@ -72,7 +87,7 @@ struct ReadCounters {
 
 class Reads {
  public:
-  Reads(Runtime& runtime, transport::Rpc& rpc, Directory& directory, ReplicaView& replicas);
+  Reads(Runtime& runtime, transport::Rpc& rpc, Directory& directory, ReplicaView& replicas, ReadOptions options = {});
   ~Reads();
 
   void serve(ServiceId id, ReadService service);
@@ -85,9 +100,13 @@ class Reads {
   // after a second or so.
   Task<std::vector<HolderAnswer>> read_all(ServiceId service, Key key, std::string question, Time deadline);
 
+  // Call it on learning that the key has taken over data from another. That may have happened since a ReadProof began.
+  void note_handover(Key key);
+
   const ReadCounters& counters() const;
 
  private:
+  friend class ReadProof;
   friend class ReadSession;
   std::unique_ptr<ReadContext> context_;
 };
@@ -100,11 +119,14 @@ class ReadSession {
   // answer is valid during the call only. It may add reads, but must not destroy the session.
   using AnswerHandler = std::function<void(uint64_t tag, std::optional<std::string_view> answer)>;
 
-  ReadSession(Reads& reads, Time deadline, AnswerHandler on_answer);
+  // With a `proof`, the answers count only once that holds.
+  ReadSession(Reads& reads, Time deadline, AnswerHandler on_answer, ReadProof* proof = nullptr);
   ~ReadSession();
 
   // Copies the question. REQUIRES: it is within kMaxQuestionBytes.
   void add(ServiceId service, Key key, std::string_view question, uint64_t tag);
+  // Call it before adding a read that must see what has happened since the proof began.
+  void renew_proof();
   // Runs `callback` when reads that went to many peers await only their slowest few, unless load is high. Reads that
   // it adds then overlap with that wait. It runs at most once, and must not destroy the session.
   void when_nearly_done(std::function<void()> callback);

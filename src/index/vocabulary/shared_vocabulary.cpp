@@ -35,12 +35,30 @@ void SharedVocabulary::learn(Plan retirement) {
   }
   const Plan& added = vocabulary_.retirements().back();
   retired_.at(first_byte(added.word())).push_back(added.word());
+  if (on_heir_) {
+    tell_heirs_of(added);
+  }
   gossip_.added(dht::TopicId::vocabulary, added.word(), added.bytes());
   file_->append_soon(vocabulary_record(added));
   if (vocabulary_.retirements().size() > kPlansInMemory) {
     plan_ends_.push_back(file_->size() - kVocabularyChecksumBytes);
     if (plan_ends_.size() == kPlansPerMapping) {
       leave_centres_to_file();
+    }
+  }
+}
+
+// A successor may have retired first, and passed the postings on.
+void SharedVocabulary::tell_heirs_of(const Plan& retirement) const {
+  std::set<Word> told;
+  for (std::vector<const Plan*> plans = {&retirement}; !plans.empty();) {
+    const Plan& plan = *plans.back();
+    plans.pop_back();
+    for (size_t i = 0; i < plan.fanout(); ++i) {
+      if (const Word heir = plan.successor(i); told.insert(heir).second) {
+        on_heir_(heir);
+        std::ranges::copy(vocabulary_.plans_of(heir), std::back_inserter(plans));
+      }
     }
   }
 }

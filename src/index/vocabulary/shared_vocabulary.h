@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <memory>
 #include <set>
 #include <vector>
@@ -23,6 +24,8 @@ class SharedVocabulary final : private dht::Topic {
   Lender<Vocabulary>::Loan lend() const { return lender_.lend(); }
   // REQUIRES: the plan's handover has finished.
   void learn(Plan retirement);
+  // From now on, `handler` is told each word to which a newly learned retirement leads.
+  void on_heir(std::function<void(Word)> handler) { on_heir_ = std::move(handler); }
   std::set<Word> retired_between(Word first, Word last) const;
 
  private:
@@ -30,11 +33,13 @@ class SharedVocabulary final : private dht::Topic {
   void scan(dht::Range places, const Visitor& visit) const override;
   // A stale word sends readers to the very holders that its split was to relieve.
   bool is_urgent() const override { return true; }
+  void tell_heirs_of(const Plan& retirement) const;
   void leave_centres_to_file();
 
   Disk& disk_;
   dht::Gossip& gossip_;
   Vocabulary vocabulary_;
+  std::function<void(Word)> on_heir_;
   // The retired words by their first byte, so that a scan of a few places need not pass over them all.
   std::array<std::vector<Word>, 256> retired_;
   // Recall it to change the vocabulary.

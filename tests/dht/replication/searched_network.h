@@ -1,6 +1,8 @@
 // Bare DHT peers across regions, under reads that have the shape of searches.
 #pragma once
 
+#include "dht/reads/read_proof.h"
+#include "dht/reads/timekeeping.h"
 #include "runtime/hash.h"
 #include "tests/dht/replication/test_network.h"
 
@@ -13,6 +15,7 @@ class SearchedNetwork {
     size_t machines = 12;
     size_t regions = 3;
     uint64_t seed = 1;
+    bool always_confirm = false;
   };
   struct Spell {
     Duration percentile(size_t percent) const { return waits.empty() ? 0s : waits[waits.size() * percent / 100]; }
@@ -47,7 +50,8 @@ class SearchedNetwork {
     const size_t machine = peers.size() % shape_.machines;
     Options options{.machine = std::to_string(machine),
                     .region = std::to_string(machine % shape_.regions),
-                    .founding_peers = peers.empty() ? shape_.peers : 0};
+                    .founding_peers = peers.empty() ? shape_.peers : 0,
+                    .always_confirm = shape_.always_confirm};
     if (!peers.empty()) {
       options.contacts = {std::ranges::find_if(peers, is_running)->host.address()};
     }
@@ -70,8 +74,18 @@ class SearchedNetwork {
     }
   }
 
-  // It begins no more searches, so that it can be harmed. Those of a spell end with it.
-  TestPeer& spare(TestPeer& peer) { return **spared_.insert(&peer).first; }
+  // It begins no more searches, so that it can be harmed.
+  TestPeer& victim(const PeerInfo& run) {
+    const auto address_of = [](const TestPeer& peer) { return peer.host.address(); };
+    return **spared_.insert(&*std::ranges::find(peers, run.address, address_of)).first;
+  }
+  TestPeer& keeper(size_t which) { return victim(Timekeeping::keeper(any_peer().dht().directory(), which).value()); }
+
+  // Its ranges move to others, as they do when it leaves.
+  void move_away_from(TestPeer& peer) {
+    leaving_.spawn([](Dht* dht, Time deadline) -> Task<> { co_await dht->leave(deadline); }(
+                                                   &peer.dht(), peer.host.clock().now() + 1min));
+  }
 
   void set_loss(double loss) {
     world.fabric().set_links([this, loss](Address from, Address to) {
@@ -85,6 +99,7 @@ class SearchedNetwork {
     constexpr Duration kStep = 2s;
     Spell spell;
     TaskScope searches;
+    const size_t fallbacks_before = fallbacks();
     const auto in_step = static_cast<size_t>(searches_per_second * (kStep / 1s));
     for (Duration left = length; left > 0s; left -= kStep) {
       const uint64_t before = world.fabric().datagrams_sent();
@@ -100,6 +115,7 @@ class SearchedNetwork {
     }
     check(world.run_until([&] { return searches.size() == 0; }), "searches end by their deadlines");
     std::ranges::sort(spell.waits);
+    spell.fell_back = fallbacks() - fallbacks_before;
     return spell;
   }
 
@@ -117,10 +133,19 @@ class SearchedNetwork {
 
   static bool is_running(const TestPeer& peer) { return peer.running != nullptr; }
 
-  Task<bool> read_both_rounds(Reads* reads, Time deadline) {
+  size_t fallbacks() const {
+    size_t sum = 0;
+    for (const TestPeer& peer : peers) {
+      sum += is_running(peer) ? peer.dht().reads().counters().proofs_with_confirmations : 0;
+    }
+    return sum;
+  }
+
+  Task<bool> read_both_rounds(Reads* reads, Time deadline, ReadProof* proof) {
     bool is_complete = true;
-    ReadSession session(*reads, deadline,
-                        [&](uint64_t, std::optional<std::string_view> answer) { is_complete &= answer.has_value(); });
+    ReadSession session(
+        *reads, deadline, [&](uint64_t, std::optional<std::string_view> answer) { is_complete &= answer.has_value(); },
+        proof);
     for (size_t i = 0; i < kLookups; ++i) {
       session.add(kLookup, Key{world.random()()}, std::string(kLookupBytes, '?'), i);
     }
@@ -134,7 +159,13 @@ class SearchedNetwork {
 
   Task<> search(TestPeer* asker, Spell* spell) {
     const Time began = world.now();
-    const bool is_complete = co_await read_both_rounds(&asker->dht().reads(), asker->host.clock().now() + kTimeLimit);
+    const Time deadline = asker->host.clock().now() + kTimeLimit;
+    Reads& reads = asker->dht().reads();
+    ReadProof proof(reads);
+    bool is_complete = co_await read_both_rounds(&reads, deadline, &proof);
+    if (!co_await proof.holds(deadline)) {
+      is_complete = co_await read_both_rounds(&reads, deadline, nullptr);
+    }
     spell->waits.push_back(is_complete ? world.now() - began : kTimeLimit);
     spell->failed += is_complete ? 0 : 1;
   }
@@ -142,6 +173,7 @@ class SearchedNetwork {
   const Shape shape_;
   std::unordered_map<uint64_t, size_t> machines_;
   std::set<TestPeer*> spared_;
+  TaskScope leaving_;
 };
 
 }  // namespace mosaic::dht::testing

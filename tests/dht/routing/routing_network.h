@@ -56,6 +56,9 @@ struct RoutingPeer : ReplicaView {
   Future<std::vector<Key>> confirm(std::vector<Key> /*keys*/) override {
     throw std::logic_error("these peers have no voters");
   }
+  std::optional<Duration> time_to_confirm() const override { return std::nullopt; }
+  std::optional<Time> leased_at(Key /*key*/) const override { return std::nullopt; }
+  uint32_t admissions() const override { return 0; }
   void count_read(Key /*key*/) override { ++reads_counted; }
   uint64_t bytes_sent() const {
     uint64_t bytes = 0;

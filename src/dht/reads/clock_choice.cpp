@@ -1,0 +1,117 @@
+#include "dht/reads/clock_choice.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "dht/config.h"
+
+namespace mosaic::dht {
+namespace {
+
+constexpr size_t kPeersConsidered = 32;
+constexpr size_t kFarPeersConsidered = 8;
+// One in twenty peers is far, at least.
+constexpr size_t kMostRowsDrawn = 256;
+constexpr Duration kShortestPause = 100ms;
+constexpr Duration kLongestPause = 10s;
+constexpr Duration kComparisonInterval = 1s;
+// Two rounds, each with a confirmation.
+constexpr int kRoundTripsWhenConfirming = 4;
+constexpr Duration kNotableWait = 5ms;
+
+}  // namespace
+
+// A directory that has only begun to fill knows too few machines.
+ClockChoice::ClockChoice(Runtime& runtime, const transport::Rpc& rpc, const PeerTable& peers,
+                         const ReplicaView& replicas, LatencyModel& latency)
+    : runtime_(runtime),
+      rpc_(rpc),
+      peers_(peers),
+      replicas_(replicas),
+      latency_(latency),
+      confirm_until_(runtime.clock.now() + KeeperTime::kReach) {}
+
+bool ClockChoice::are_clocks_worth_asking() {
+  const Time now = runtime_.clock.now();
+  if (now >= std::max(compare_at_, confirm_until_)) {
+    compare_at_ = now + kComparisonInterval;
+    confirm_until_ = are_voters_much_nearer() ? compare_at_ : confirm_until_;
+  }
+  return now >= confirm_until_;
+}
+
+// As with one large machine and a distant small one. Among teams, confirmations cost too many messages however near.
+bool ClockChoice::are_voters_much_nearer() const {
+  const std::optional<Duration> confirming =
+      peers_.count() < kLeastPeersForTeams ? replicas_.time_to_confirm() : std::nullopt;
+  if (!confirming) {
+    return false;
+  }
+  ClockQuorum in_time(peers_);
+  for (const PeerInfo& peer : peers_.near({}, peers_.count())) {
+    if (rpc_.round_trip(peer.address).value_or(0s) < (kRoundTripsWhenConfirming * *confirming) + kNotableWait) {
+      in_time.count(peer);
+    }
+  }
+  return !in_time.is_complete();
+}
+
+void ClockChoice::note_shortage() {
+  // Searches that began together run short together, and that is one shortage.
+  if (const Time now = runtime_.clock.now(); now >= confirm_until_) {
+    pause_ = now - std::exchange(short_at_, now) > 2 * kLongestPause
+                 ? kShortestPause
+                 : std::clamp(2 * pause_, kShortestPause, kLongestPause);
+    confirm_until_ = now + pause_;
+  }
+}
+
+std::vector<PeerInfo> ClockChoice::by_latency(std::vector<PeerInfo> peers) {
+  std::vector<std::pair<Duration, size_t>> order;
+  order.reserve(peers.size());
+  for (const PeerInfo& peer : peers) {
+    order.emplace_back(latency_.expected(peer), order.size());
+  }
+  std::ranges::sort(order);
+  std::vector<PeerInfo> sorted(peers.size());
+  std::ranges::transform(order, sorted.begin(), [&](const auto& place) { return peers[place.second]; });
+  return sorted;
+}
+
+std::vector<PeerInfo> ClockChoice::far_clocks() {
+  std::vector<PeerInfo> far;
+  far.reserve(kFarPeersConsidered);
+  for (size_t drawn = 0; drawn < kMostRowsDrawn && far.size() < kFarPeersConsidered; ++drawn) {
+    const PeerRow& row = peers_.rows().at(runtime_.random.below(peers_.rows().size()));
+    if (row.alive() && row.info.region != peers_.self().region) {
+      far.push_back(row.info);
+    }
+  }
+  if (far.empty()) {
+    return far;
+  }
+  far = by_latency(std::move(far));
+  const auto likeness = [first = far.front()](const PeerInfo& peer) {
+    return std::pair(peer.region == first.region, peer.machine == first.machine);
+  };
+  return {far.front(), std::ranges::min(far, {}, likeness)};
+}
+
+std::vector<PeerInfo> ClockChoice::further_clocks(ClockQuorum expected) {
+  std::vector<PeerInfo> chosen;
+  const auto wants_more = [&] {
+    return !expected.has_a_machine_to_spare() && expected.machines() < peers_.machine_count();
+  };
+  if (wants_more()) {
+    // A sample could miss a small machine that cannot be spared.
+    const size_t considered = peers_.count() < kLeastPeersForTeams ? peers_.count() : kPeersConsidered;
+    for (const PeerInfo& peer : by_latency(peers_.sample(considered))) {
+      if (wants_more() && expected.count(peer)) {
+        chosen.push_back(peer);
+      }
+    }
+  }
+  return chosen;
+}
+
+}  // namespace mosaic::dht
