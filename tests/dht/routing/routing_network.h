@@ -33,17 +33,18 @@ struct PeerSetup {
   uint32_t region = 0;
   uint32_t machine = 0;
   bool client_only = false;
+  bool always_confirm = false;
 };
 
 struct RoutingPeer : ReplicaView {
   RoutingPeer(simulated::Host& host, const PeerSetup& setup)
-      : rpc(host.runtime(), {}, host.address()),
+      : clock(host.clock()), rpc(host.runtime(), {}, host.address()),
         gossip(host.runtime(), rpc, setup.client_only),
         directory(host.runtime(), rpc, gossip,
                   {setup.id, rpc.self().incarnation, host.address(), setup.machine, setup.region}, setup.contacts,
                   setup.client_only),
         admission(host.runtime(), rpc),
-        reads(host.runtime(), rpc, directory, *this) {
+        reads(host.runtime(), rpc, directory, *this, {.client_only = setup.client_only, .always_confirm = setup.always_confirm}) {
     reads.serve(kEcho, {.answer = [this, &host](Key /*key*/, std::string_view question, std::string& out) {
                   host.clock().spend(read_cost);
                   out += question;
@@ -53,12 +54,16 @@ struct RoutingPeer : ReplicaView {
   bool can_answer(Key key) const override {
     return std::ranges::any_of(held, [key](Range range) { return range.contains(key); });
   }
-  Future<std::vector<Key>> confirm(std::vector<Key> /*keys*/) override {
-    throw std::logic_error("these peers have no voters");
+  Future<std::vector<Key>> confirm(std::vector<Key> keys) override {
+    ++confirmations;
+    std::ranges::sort(keys);
+    const Promise<std::vector<Key>> confirmed(clock);
+    confirmed.set(is_dropped ? std::vector<Key>() : keys);
+    return confirmed.future();
   }
   std::optional<Duration> time_to_confirm() const override { return std::nullopt; }
-  std::optional<Time> leased_at(Key /*key*/) const override { return std::nullopt; }
-  uint32_t admissions() const override { return 0; }
+  std::optional<Time> leased_at(Key key) const override { return can_answer(key) ? std::optional(clock.now() - lease_age) : std::nullopt; }
+  uint32_t admissions() const override { return times_admitted; }
   void count_read(Key /*key*/) override { ++reads_counted; }
   uint64_t bytes_sent() const {
     uint64_t bytes = 0;
@@ -71,6 +76,12 @@ struct RoutingPeer : ReplicaView {
   size_t reads_counted = 0;
   std::vector<Range> held;
   Duration read_cost{};
+  // It has no voters, and believes in its lease whatever they would say.
+  Duration lease_age = 1s;
+  bool is_dropped = false;
+  uint32_t times_admitted = 0;
+  size_t confirmations = 0;
+  Clock& clock;
   transport::Rpc rpc;
   Gossip gossip;
   Directory directory;

@@ -113,5 +113,21 @@ TEST_P(FrozenMachines, MissNoOldImageWhenASearchFromBeforeIsRedirectedToThem) {
   simulation.run_for(3s);
 }
 
+TEST_P(FrozenMachines, MissNoOldImageWhenTheyLearnOfAHandoverDuringAnUpload) {
+  const std::vector<Peer*> chosen = victims();
+  search::Node& asker = *chosen.front()->node;
+  auto proof = std::make_shared<dht::ReadProof>(asker.dht().reads());
+  simulation.run_for(1ms);
+  Freeze freeze(simulation, chosen);
+  split_the_first_word(*freeze.others().front());
+  freeze.thaw();
+  const index::Plan& retirement = freeze.others().front()->node->index().vocabulary().retirements().front();
+  asker.index().shared_vocabulary().learn(retirement);
+  const Picture& picture = old_images.front()->picture;
+  const auto answer = simulation.world.run(asker.searcher().search(
+      {.image = simulation.users.painter().with_one_descriptor_changed(picture), .proof = std::move(proof)}));
+  EXPECT_TRUE(!answer || answer->partial() || !answer->results.empty());
+}
+
 }  // namespace
 }  // namespace mosaic::simulator
