@@ -59,8 +59,14 @@ Freeze::Freeze(Simulation& simulation, const std::vector<Peer*>& peers) : simula
     cluster.note(fmt::format("{} is frozen", peer->name()));
     peer->host.clock().freeze();
     peer->misjudges_leases_until = Time::max();
+  }
+  cut_off();
+}
+
+void Freeze::cut_off() {
+  for (const Peer* peer : frozen_) {
     for (const Peer* other : others_) {
-      simulation.world.fabric().partition({peer->host.address()}, {other->host.address()});
+      simulation_.world.fabric().partition({peer->host.address()}, {other->host.address()});
     }
   }
 }

@@ -25,6 +25,8 @@ class Freeze {
   size_t writes_missed() const { return writes_missed_; }
   // The first thing that the frozen peers do is to search for all those images.
   void thaw();
+  // Again, after the fabric has healed.
+  void cut_off();
 
  private:
   Simulation& simulation_;

@@ -212,7 +212,7 @@ Failure has_left() { return {Failure::Kind::busy, "this peer has left its networ
 
 }  // namespace
 
-Outcome<BodyLimit> Api::screen(const HttpRequest& request) {
+Outcome<BodyLimit> Api::screen(HttpRequest& request) {
   if (std::optional<Failure> failure = access_.check_host(request)) {
     return *failure;
   }
@@ -233,6 +233,9 @@ Outcome<BodyLimit> Api::screen(const HttpRequest& request) {
   // The peer may stop before it has read the body, and the client would then get no answer.
   if (is_ending_ && (*route)->needs_network) {
     return has_left();
+  }
+  if ((*route)->handler == search_images) {
+    request.proof = std::make_shared<dht::ReadProof>(site_.node.dht().reads());
   }
   switch ((*route)->body) {
     case Body::image:
@@ -292,7 +295,10 @@ Reply Api::dispatch(HttpRequest request) {
     site_.node.rpc().note_wait(request.waited);
   }
   const Route& route = **find_route(request);
-  Call call{.site = site_, .parameters = Parameters(request.query, route.parameters), .time_limit = route.time_limit};
+  Call call{.site = site_,
+            .parameters = Parameters(request.query, route.parameters),
+            .time_limit = route.time_limit,
+            .proof = std::move(request.proof)};
   if (const std::string_view text = *match_path(route, request.path); !text.empty()) {
     const std::optional<search::ImageId> id = search::ImageId::parse(text);
     if (!id) {

@@ -14,7 +14,7 @@ class Api final : public HttpService {
  public:
   Api(Site site, Access access) : site_(std::move(site)), access_(std::move(access)), clock_(site_.runtime) {}
 
-  Outcome<BodyLimit> screen(const HttpRequest& request) override;
+  Outcome<BodyLimit> screen(HttpRequest& request) override;
   Task<HttpResponse> answer(HttpRequest request) override;
   std::string common_headers() const override;
 

@@ -236,6 +236,7 @@ Reply search_images(Call call) {
     }
     query.image = std::move(*call.image);
   }
+  query.proof = std::move(call.proof);
   const Outcome<search::SearchAnswer> answer = co_await call.site.node.searcher().search(std::move(query));
   if (!answer) {
     co_return answer.failure();

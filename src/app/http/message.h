@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "dht/reads/read_proof.h"
 #include "runtime/clock.h"
 #include "search/outcome.h"
 
@@ -33,6 +34,8 @@ struct HttpRequest {
   Duration waited{};
   // Whether the client has closed the connection, or its own half of it. It may be asked until the answer is ready.
   std::function<bool()> client_has_gone = [] { return false; };
+  // For a search. Its far round trip overlaps the upload and the reading of the picture.
+  std::shared_ptr<dht::ReadProof> proof{};
 };
 
 struct HttpResponse {

@@ -48,6 +48,8 @@ struct Call {
   Duration time_limit{};
   // For routes that change something: false once the client has given up.
   std::function<bool()> is_awaited;
+  // See HttpRequest::proof.
+  std::shared_ptr<dht::ReadProof> proof;
 
   Time deadline() const { return site.runtime.clock.now() + time_limit; }
   search::WriteLimit write_limit() const { return {deadline(), is_awaited}; }

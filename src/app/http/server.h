@@ -17,8 +17,8 @@ namespace mosaic::app {
 class HttpService {
  public:
   virtual ~HttpService() = default;
-  // Sees a request before its body is read, and may refuse it.
-  virtual Outcome<BodyLimit> screen(const HttpRequest& request) = 0;
+  // Sees a request before its body is read, and may refuse it or add to it.
+  virtual Outcome<BodyLimit> screen(HttpRequest& request) = 0;
   // REQUIRES: `screen` accepted the request.
   virtual Task<HttpResponse> answer(HttpRequest request) = 0;
   // Header lines for every response, each ending in CRLF.

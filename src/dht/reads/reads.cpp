@@ -58,10 +58,11 @@ void Reads::withhold(ServiceId id, std::function<bool(Key)> is_withheld) {
 }
 const ReadCounters& Reads::counters() const { return context_->counters; }
 
-Task<std::optional<std::string>> Reads::read(ServiceId service, Key key, std::string question, Time deadline) {
+Task<std::optional<std::string>> Reads::read(ServiceId service, Key key, std::string question, Time deadline,
+                                             ReadProof* proof) {
   std::optional<std::string> result;
-  ReadSession session(*this, deadline,
-                      [&result](uint64_t /*tag*/, std::optional<std::string_view> answer) { result = answer; });
+  ReadSession session(
+      *this, deadline, [&result](uint64_t /*tag*/, std::optional<std::string_view> answer) { result = answer; }, proof);
   session.add(service, key, question, 0);
   co_await session.finish();
   co_return result;

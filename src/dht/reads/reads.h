@@ -95,7 +95,8 @@ class Reads {
   void withhold(ServiceId id, std::function<bool(Key)> is_withheld);
 
   // Nothing if no holder answered by the deadline.
-  Task<std::optional<std::string>> read(ServiceId service, Key key, std::string question, Time deadline);
+  Task<std::optional<std::string>> read(ServiceId service, Key key, std::string question, Time deadline,
+                                        ReadProof* proof = nullptr);
   // One result for each holder of the key's newest route, or none if no route was found. A silent holder is given up
   // after a second or so.
   Task<std::vector<HolderAnswer>> read_all(ServiceId service, Key key, std::string question, Time deadline);

@@ -102,6 +102,8 @@ void Lookups::on_read(uint64_t tag, std::optional<std::string_view> answer) {
       vocabulary_.learn(std::move(retirement));
     }
     for (const Word successor : redirect.successors) {
+      // The postings may have been handed over since the search began.
+      session_.renew_proof();
       ask(number, successor);
     }
   } else {

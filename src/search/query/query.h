@@ -3,10 +3,12 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <variant>
 #include <vector>
 
+#include "dht/reads/read_proof.h"
 #include "runtime/clock.h"
 #include "search/records/record.h"
 #include "vision/features.h"
@@ -41,6 +43,8 @@ struct Query {
   // 1 to vision::kMaxDescriptors descriptors, or a published image.
   std::variant<vision::Features, ImageId> image;
   SearchOptions options;
+  // Optional. One that was made when the request began has had a head start.
+  std::shared_ptr<dht::ReadProof> proof{};
 };
 
 // Of an image that is identical to a part of the query. No other copy scores as much, and it never rounds to 1.

@@ -27,10 +27,11 @@ constexpr Duration kComparisonTime = 100us;
 }  // namespace
 
 SearchRun::SearchRun(Runtime& runtime, dht::Reads& reads, index::Index& index, PreparedQuery query,
-                     const SearchOptions& options)
+                     const SearchOptions& options, dht::ReadProof* proof)
     : clock_(runtime.clock),
       spare_cores_(runtime.spare_cores),
       reads_(reads),
+      proof_(proof),
       index_(index),
       shared_query_(std::make_shared<QueryImage>(std::move(query.image))),
       options_(options) {
@@ -47,7 +48,7 @@ SearchRun::SearchRun(Runtime& runtime, dht::Reads& reads, index::Index& index, P
 }
 
 SearchRun::Flight::Flight(SearchRun& run, Time deadline)
-    : session(run.reads_, deadline, std::bind_front(&SearchRun::on_read, &run)),
+    : session(run.reads_, deadline, std::bind_front(&SearchRun::on_read, &run), run.proof_),
       lookups(run.index_, session,
               [this, &run](uint32_t lookup, const storage::Nearest* answer) { run.on_lookup(owners[lookup], answer); }),
       takes_more_until(deadline - ((deadline - run.clock_.now()) * 2 / 3)) {}

@@ -38,8 +38,8 @@ struct Leftovers {
 
 class SearchRun {
  public:
-  SearchRun(Runtime& runtime, dht::Reads& reads, index::Index& index, PreparedQuery query,
-            const SearchOptions& options);
+  SearchRun(Runtime& runtime, dht::Reads& reads, index::Index& index, PreparedQuery query, const SearchOptions& options,
+            dht::ReadProof* proof);
 
   // Call it once.
   Task<Outcome<SearchAnswer>> answer(Time deadline);
@@ -110,6 +110,8 @@ class SearchRun {
   Clock& clock_;
   SpareCores& spare_cores_;
   dht::Reads& reads_;
+  // Null if the reads are to be confirmed.
+  dht::ReadProof* const proof_;
   index::Index& index_;
   // Shared with the comparisons that spare cores make.
   const std::shared_ptr<const QueryImage> shared_query_;

@@ -17,6 +17,7 @@ namespace {
 // Leftovers beyond these wait for the next search that meets them.
 constexpr size_t kMaxErasures = 32;
 constexpr Duration kErasureTime = 10s;
+constexpr Duration kTimeToAnswer = 100us;
 // For the crowded images among a search's results: some 240 publishers with the longest texts, or 10,000 with usual
 // ones.
 constexpr size_t kMaxPagesOfPublishers = 16;
@@ -80,6 +81,7 @@ Searcher::Searcher(Runtime& runtime, dht::Admission& admission, const dht::Direc
 struct Searcher::Attempt {
   const SearchOptions& options;
   Time deadline;
+  dht::ReadProof* proof;
   std::vector<Leftovers> leftovers;
 };
 
@@ -92,8 +94,26 @@ Task<Outcome<SearchAnswer>> Searcher::search(Query query) {
   if (!ticket) {
     co_return refusal(ticket);
   }
-  Attempt attempt{.options = query.options, .deadline = deadline};
+  if (!query.proof) {
+    query.proof = std::make_shared<dht::ReadProof>(reads_);
+  }
+  Attempt attempt{.options = query.options, .deadline = deadline, .proof = query.proof.get()};
   Outcome<SearchAnswer> answer = co_await search_all(&query, &attempt, std::move(ticket));
+  if (const Time last_moment = deadline - kTimeToAnswer; !co_await query.proof->holds(last_moment)) {
+    if (runtime_.clock.now() >= last_moment) {
+      co_return Failure{.kind = Failure::Kind::busy,
+                        .message =
+                            "too few peers answered in time to show that the results are current; try again, or "
+                            "allow a longer deadline"};
+    }
+    dht::Ticket second = co_await admission_.admit_search(deadline);
+    if (!second) {
+      co_return refusal(second);
+    }
+    attempt.proof = nullptr;
+    attempt.leftovers.clear();
+    answer = co_await search_all(&query, &attempt, std::move(second));
+  }
   for (Leftovers& leftovers : attempt.leftovers) {
     if (erasures_.size() < kMaxErasures) {
       erasures_.spawn(erase(std::move(leftovers)));
@@ -116,7 +136,7 @@ Task<Outcome<SearchAnswer>> Searcher::search_all(const Query* query, Attempt* at
       area = picture->area;
     }
   } else {
-    Outcome<QueryImage> stored = co_await read_stored(std::get<ImageId>(query->image), attempt->deadline);
+    Outcome<QueryImage> stored = co_await read_stored(std::get<ImageId>(query->image), attempt);
     if (!stored) {
       co_return stored.failure();
     }
@@ -178,7 +198,7 @@ Task<Outcome<SearchAnswer>> Searcher::search_one(std::variant<vision::Features, 
   }
   pack_by_team(prepared->plan, [&routes = directory_.routes()](index::Word word) { return team_of(word, routes); });
 
-  SearchRun run(runtime_, reads_, index_, std::move(*prepared), attempt->options);
+  SearchRun run(runtime_, reads_, index_, std::move(*prepared), attempt->options, attempt->proof);
   Outcome<SearchAnswer> answer = co_await run.answer(deadline);
   candidates_read_ += run.records_read() - 1;
   std::ranges::move(run.leftovers(), std::back_inserter(attempt->leftovers));
@@ -196,8 +216,9 @@ Task<> Searcher::show_all_publishers(SearchAnswer* answer, std::optional<Publish
   }
 }
 
-Task<Outcome<QueryImage>> Searcher::read_stored(ImageId id, Time deadline) {
-  std::optional<Record> record = co_await records_.read(RecordQuery::of(id, RecordQuery::Extra::body), deadline);
+Task<Outcome<QueryImage>> Searcher::read_stored(ImageId id, const Attempt* attempt) {
+  std::optional<Record> record =
+      co_await records_.read(RecordQuery::of(id, RecordQuery::Extra::body), attempt->deadline, attempt->proof);
   if (!record) {
     co_return Failure{.kind = Failure::Kind::busy,
                       .message = "no peer that holds this image answered in time; try again"};

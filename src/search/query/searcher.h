@@ -42,7 +42,7 @@ class Searcher {
   Task<Outcome<SearchAnswer>> search_view(const vision::View* view, Attempt* attempt);
   Task<Outcome<SearchAnswer>> search_one(std::variant<vision::Features, QueryImage> source, Attempt* attempt,
                                          dht::Ticket ticket);
-  Task<Outcome<QueryImage>> read_stored(ImageId id, Time deadline);
+  Task<Outcome<QueryImage>> read_stored(ImageId id, const Attempt* attempt);
   // Or else makes the answer partial.
   Task<> show_all_publishers(SearchAnswer* answer, std::optional<PublisherId> excluded, Time deadline);
   Task<> erase(Leftovers leftovers);

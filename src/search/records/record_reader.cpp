@@ -79,11 +79,11 @@ RecordReader::RecordReader(Clock& clock, dht::Reads& reads, storage::DiskStore& 
                                .must_be_confirmed = true});
 }
 
-Task<std::optional<Record>> RecordReader::read(RecordQuery query, Time deadline) {
+Task<std::optional<Record>> RecordReader::read(RecordQuery query, Time deadline, dht::ReadProof* proof) {
   for (;; co_await Sleep(clock_, kHandInPoll)) {
     // This peer's own notice may not have reached the holders yet.
     if (!awaits_hand_in_(query.key)) {
-      const auto answer = co_await reads_.read(kRecordService, query.key, encode_question(query), deadline);
+      const auto answer = co_await reads_.read(kRecordService, query.key, encode_question(query), deadline, proof);
       if (!answer || !answer->starts_with(kDoubtMark)) {
         co_return parse(answer);
       }

@@ -57,7 +57,7 @@ class RecordReader {
   RecordReader(Clock& clock, dht::Reads& reads, storage::DiskStore& store, AwaitsHandIn awaits_hand_in);
 
   // Nothing means that no holder answered in time, or that another copy of the record has yet to be handed in.
-  Task<std::optional<Record>> read(RecordQuery query, Time deadline);
+  Task<std::optional<Record>> read(RecordQuery query, Time deadline, dht::ReadProof* proof = nullptr);
 
   // Adds a listing of each publisher that the record lacks, as far as the time and `pages_left` allow.
   Task<> add_missing_publishers(Record* record, size_t* pages_left, Time deadline);

@@ -65,7 +65,7 @@ class Server : public testing::Test, private HttpService {
   }
 
  private:
-  Outcome<BodyLimit> screen(const HttpRequest& /*request*/) override { return BodyLimit{.bytes = 8 * kMiB}; }
+  Outcome<BodyLimit> screen(HttpRequest& /*request*/) override { return BodyLimit{.bytes = 8 * kMiB}; }
   Task<HttpResponse> answer(HttpRequest request) override {
     if (request.path == "/slow") {
       longest_wait = std::max(longest_wait.load(), request.waited);

@@ -41,7 +41,8 @@ TEST(ProofCosts, PollsTakeAboutOneDatagramOfAPeersSecond) {
   };
   const double without = idle_datagrams();
   for (const TestPeer& peer : network.peers) {
-    peer.dht().reads().serve(ServiceId{1}, {.answer = [](Key, std::string_view, std::string&) {}, .must_be_confirmed = true});
+    peer.dht().reads().serve(ServiceId{1},
+                             {.answer = [](Key, std::string_view, std::string&) {}, .must_be_confirmed = true});
   }
   EXPECT_NEAR(idle_datagrams() - without, 1, 0.3);
 }

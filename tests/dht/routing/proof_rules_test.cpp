@@ -50,7 +50,8 @@ struct Stage {
   }
 
   void serve(size_t peer) {
-    network[peer].reads.serve(kLeased, {.answer = [](Key, std::string_view, std::string&) {}, .must_be_confirmed = true});
+    network[peer].reads.serve(kLeased,
+                              {.answer = [](Key, std::string_view, std::string&) {}, .must_be_confirmed = true});
   }
 
   void freeze(const Peers& peers) {
@@ -231,7 +232,8 @@ TEST(Timekeeping, EveryNoteEnclosesTheKeepersTimeOverLongPathsAndBesideADeadKeep
   stage.world.run_for(20s);
   for (size_t turn = 0; turn < 200; ++turn) {
     const size_t peer = turn % 11;
-    const auto reply = stage.world.run(stage.network[peer].rpc.call(stage.network.info(peer).contact(), kTellTimeMethod, {}, {}));
+    const auto reply =
+        stage.world.run(stage.network[peer].rpc.call(stage.network.info(peer).contact(), kTellTimeMethod, {}, {}));
     const std::string bytes = reply.value_or(transport::Reply{}).body;
     ByteReader reader(bytes);
     const TimeNote::ByKeeper times = TimeNote::read(reader).by_keeper[0];

@@ -38,13 +38,15 @@ struct PeerSetup {
 
 struct RoutingPeer : ReplicaView {
   RoutingPeer(simulated::Host& host, const PeerSetup& setup)
-      : clock(host.clock()), rpc(host.runtime(), {}, host.address()),
+      : clock(host.clock()),
+        rpc(host.runtime(), {}, host.address()),
         gossip(host.runtime(), rpc, setup.client_only),
         directory(host.runtime(), rpc, gossip,
                   {setup.id, rpc.self().incarnation, host.address(), setup.machine, setup.region}, setup.contacts,
                   setup.client_only),
         admission(host.runtime(), rpc),
-        reads(host.runtime(), rpc, directory, *this, {.client_only = setup.client_only, .always_confirm = setup.always_confirm}) {
+        reads(host.runtime(), rpc, directory, *this,
+              {.client_only = setup.client_only, .always_confirm = setup.always_confirm}) {
     reads.serve(kEcho, {.answer = [this, &host](Key /*key*/, std::string_view question, std::string& out) {
                   host.clock().spend(read_cost);
                   out += question;
@@ -62,7 +64,9 @@ struct RoutingPeer : ReplicaView {
     return confirmed.future();
   }
   std::optional<Duration> time_to_confirm() const override { return std::nullopt; }
-  std::optional<Time> leased_at(Key key) const override { return can_answer(key) ? std::optional(clock.now() - lease_age) : std::nullopt; }
+  std::optional<Time> leased_at(Key key) const override {
+    return can_answer(key) ? std::optional(clock.now() - lease_age) : std::nullopt;
+  }
   uint32_t admissions() const override { return times_admitted; }
   void count_read(Key /*key*/) override { ++reads_counted; }
   uint64_t bytes_sent() const {

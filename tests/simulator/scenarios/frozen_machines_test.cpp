@@ -3,6 +3,7 @@
 
 #include "dht/context.h"
 #include "dht/routing_methods.h"
+#include "index/postings/lookups.h"
 #include "tests/simulator/freeze.h"
 
 namespace mosaic::simulator {
@@ -70,13 +71,23 @@ class FrozenMachines : public ::testing::TestWithParam<Layout> {
     using namespace dht::method;
     simulation.censor.allow_all();
     for (const Peer* peer : freeze.frozen()) {
-      for (const transport::Method method : {kLearn, kHeartbeat, kSurvey, kPropose, dht::kNewsMethod}) {
+      for (const transport::Method method : {kLearn, kHeartbeat, kSurvey, kPropose, kConfirm, dht::kNewsMethod}) {
         simulation.censor.forbid({.method = method, .from = peer->host.address()});
         simulation.censor.forbid({.method = method, .to = peer->host.address()});
       }
     }
     simulation.world.fabric().heal();
     freeze.thaw();
+  }
+
+  void learn_of_the_split(Peer& peer) {
+    std::optional<index::Lookups> lookups;
+    dht::ReadSession session(
+        peer.node->dht().reads(), peer.host.clock().now() + 1s,
+        [&](uint64_t tag, std::optional<std::string_view> answer) { lookups->on_read(tag, answer); });
+    lookups.emplace(peer.node->index(), session, [](uint32_t, const storage::Nearest*) {});
+    lookups->add({.word = index::kFirstWord});
+    ASSERT_TRUE(simulation.run_until([&] { return !peer.node->index().vocabulary().retirements().empty(); }, 1s));
   }
 
   void TearDown() override {
@@ -120,9 +131,9 @@ TEST_P(FrozenMachines, MissNoOldImageWhenTheyLearnOfAHandoverDuringAnUpload) {
   simulation.run_for(1ms);
   Freeze freeze(simulation, chosen);
   split_the_first_word(*freeze.others().front());
-  freeze.thaw();
-  const index::Plan& retirement = freeze.others().front()->node->index().vocabulary().retirements().front();
-  asker.index().shared_vocabulary().learn(retirement);
+  thaw_in_ignorance(freeze);
+  learn_of_the_split(*chosen.front());
+  freeze.cut_off();
   const Picture& picture = old_images.front()->picture;
   const auto answer = simulation.world.run(asker.searcher().search(
       {.image = simulation.users.painter().with_one_descriptor_changed(picture), .proof = std::move(proof)}));
