@@ -181,11 +181,15 @@ void ReadRun::on_timer() {
 
 void ReadRun::move_on(uint32_t index) {
   Attempt& attempt = attempts_[index];
-  const bool is_rare = !volleys_.empty() && (!attempt.volley || volleys_[*attempt.volley].awaits_only_stragglers());
+  const bool is_rare = !volleys_.empty() && (!attempt.volley || volleys_[*attempt.volley].is_mostly_answered());
+  if (attempt.volley && is_rare && on_late_ && context_.can_afford_haste()) {
+    std::exchange(on_late_, nullptr)();
+  }
   attempt.due = Time::max();
   leave_volley(attempt, true);
   if (attempt.holder) {
     context_.latency.failed(*attempt.holder);
+    silent_.push_back(index);
   }
   for (const uint32_t place : reads_of(attempt)) {
     if (Read& read = reads_[place]; !read.ended && read.attempt == index) {
@@ -208,6 +212,10 @@ void ReadRun::dispatch() {
   wishes.clear();
   for (const uint32_t read : batch) {
     wishes.push_back({reads_[read].key, &reads_[read].tried});
+  }
+  // A holder that stays silent is passed over for as long as this run lasts.
+  for (const uint32_t attempt : silent_) {
+    context_.latency.failed(attempts_[attempt].holder.value_or(PeerInfo{}));
   }
   context_.choice.choose(wishes);
 
@@ -396,7 +404,7 @@ void ReadRun::send_all(std::span<const uint32_t> attempts) {
       continue;
     }
     const bool is_volley = alike.size() >= Volley::kLeastMessages;
-    const Duration patience = context_.patience(holder_of(alike.front()));
+    const Duration patience = patience_for(holder_of(alike.front()));
     for (uint32_t place = 0; const uint32_t attempt : alike) {
       attempts_[attempt].place_in_volley = place++;
       send(attempt, patience, is_volley);
@@ -406,6 +414,16 @@ void ReadRun::send_all(std::span<const uint32_t> attempts) {
                             context_.clock.now());
     }
   }
+}
+
+// Beside one silent holder another is likelier than a long tail, and the volley has just shown how long a reply takes.
+Duration ReadRun::patience_for(const PeerInfo& holder) {
+  const Duration learned = context_.patience(holder);
+  if (silent_.empty() || !usual_time_ || context_.latency.is_much_further(holder, usual_time_->first) ||
+      !context_.can_afford_haste()) {
+    return learned;
+  }
+  return std::min(learned, (usual_time_->second * 5 / 4) + LatencyModel::kLeastMargin);
 }
 
 void ReadRun::send(uint32_t index, Duration patience, bool in_volley) {
@@ -461,6 +479,9 @@ void ReadRun::on_reply(uint32_t index, Incarnation from, std::string_view reply)
   if (const std::optional<uint32_t> volley = attempts_[index].volley) {
     leave_volley(attempts_[index], volleys_[*volley].awaits_only_stragglers());
     volleys_[*volley].note_reply(attempts_[index].place_in_volley, context_.clock.now());
+    if (const std::optional<Duration> median = volleys_[*volley].median_if_just_reached()) {
+      usual_time_ = {attempts_[index].holder.value_or(PeerInfo{}), *median};
+    }
   }
   will_advance_ = true;
   take_reply(index, from, reply);
@@ -473,6 +494,7 @@ void ReadRun::on_reply(uint32_t index, Incarnation from, std::string_view reply)
 
 void ReadRun::take_reply(uint32_t index, Incarnation from, std::string_view reply) {
   attempts_[index].due = Time::max();
+  std::erase(silent_, index);
   const std::optional<ProofRun::StageNumber> stage = attempts_[index].stage;
   const TimeNote note = stage ? take_time_note(reply) : TimeNote{};
   keys_answered_.clear();

@@ -57,6 +57,7 @@ class ReadRun : public std::enable_shared_from_this<ReadRun> {
   void add(ServiceId service, Key key, std::string_view question, uint64_t tag);
   void renew_proof();
   void when_nearly_done(std::function<void()> callback) { nearly_done_ = std::move(callback); }
+  void when_late(std::function<void()> callback) { on_late_ = std::move(callback); }
   Future<> finish();
 
  private:
@@ -113,6 +114,7 @@ class ReadRun : public std::enable_shared_from_this<ReadRun> {
   void join_proof(std::span<Attempt> attempts);
   std::string request_of(const Attempt& attempt) const;
   void send_all(std::span<const uint32_t> attempts);
+  Duration patience_for(const PeerInfo& holder);
   void send(uint32_t attempt, Duration patience, bool in_volley);
   // Null if the attempt went alone, or is already late.
   const Volley* volley_awaiting(uint32_t attempt) const;
@@ -136,6 +138,7 @@ class ReadRun : public std::enable_shared_from_this<ReadRun> {
   const Time deadline_;
   ReadSession::AnswerHandler on_answer_;
   std::function<void()> nearly_done_;
+  std::function<void()> on_late_;
   std::string question_bytes_;
   std::vector<Read> reads_;
   std::vector<uint32_t> queued_;
@@ -144,8 +147,12 @@ class ReadRun : public std::enable_shared_from_this<ReadRun> {
   std::vector<Volley> volleys_;
   // The first tries that have been given up on since the last dispatch.
   std::vector<uint32_t> late_;
+  // The attempts that were late, and have still not been answered.
+  std::vector<uint32_t> silent_;
   // Of the reply that is being taken.
   std::vector<Key> keys_answered_;
+  // The median round trip of the last volley, and the holder that took it.
+  std::optional<std::pair<PeerInfo, Duration>> usual_time_;
   size_t open_reads_ = 0;
   // Whether `advance` is sure to run soon.
   bool will_advance_ = false;

@@ -112,6 +112,8 @@ void ReadSession::renew_proof() { run_->renew_proof(); }
 
 void ReadSession::when_nearly_done(std::function<void()> callback) { run_->when_nearly_done(std::move(callback)); }
 
+void ReadSession::when_late(std::function<void()> callback) { run_->when_late(std::move(callback)); }
+
 Future<> ReadSession::finish() { return run_->finish(); }
 
 }  // namespace mosaic::dht

@@ -131,6 +131,8 @@ class ReadSession {
   // Runs `callback` when reads that went to many peers await only their slowest few, unless load is high. Reads that
   // it adds then overlap with that wait. It runs at most once, and must not destroy the session.
   void when_nearly_done(std::function<void()> callback);
+  // Likewise, but when the first of those reads are sent to other holders.
+  void when_late(std::function<void()> callback);
   // Ready once every read added so far, or meanwhile, has ended. The session can then be used again.
   Future<> finish();
 

@@ -14,7 +14,7 @@ constexpr Duration kOwnStall = 40ms;
 }  // namespace
 
 Volley::Volley(size_t messages, Duration patience, Duration least_grace, Time now)
-    : messages_(messages), unanswered_(messages), patience_(patience), least_grace_(least_grace) {
+    : messages_(messages), unanswered_(messages), patience_(patience), least_grace_(least_grace), sent_at_(now) {
   wait_for_more(now);
 }
 

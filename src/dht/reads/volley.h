@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 
 #include "runtime/clock.h"
 
@@ -20,6 +21,11 @@ class Volley {
   void note_reply(size_t place, Time now);
   bool has_replies() const { return unanswered_ < messages_; }
   bool awaits_only_stragglers() const;
+  bool is_mostly_answered() const { return unanswered_ <= messages_ / 4; }
+  // The round trip of the reply that was noted last, if that was the middle one.
+  std::optional<Duration> median_if_just_reached() const {
+    return unanswered_ == messages_ / 2 ? std::optional(half_answered_at_ - sent_at_) : std::nullopt;
+  }
   // When those that are still unanswered are late.
   Time due() const { return due_; }
 
@@ -30,6 +36,7 @@ class Volley {
   size_t unanswered_;
   Duration patience_;
   Duration least_grace_;
+  Time sent_at_;
   bool rear_has_answered_ = false;
   Time half_answered_at_;
   Time due_;

@@ -136,6 +136,10 @@ Task<> SearchRun::run(Round round, Time deadline) {
   flight_ = std::make_unique<Flight>(*this, deadline);
   if (!round.lookups.empty()) {
     flight_->session.when_nearly_done([this] { send_ahead(); });
+    flight_->session.when_late([this] {
+      flight_->is_late = true;
+      send_ahead();
+    });
   }
   send(round);
   co_await flight_->session.finish();
@@ -183,8 +187,10 @@ void SearchRun::send_ahead() {
     return;
   }
   send({.records = shortlist_.worth_reading(candidates(), findings_)});
-  if (flight_->lookups_ended == flight_->owners.size() && !shortlist_.expects_enough(candidates())) {
-    send({.lookups = shortlist_.worth_widening(findings_), .probes = shortlist_.take_probes(findings_)});
+  const bool has_all = flight_->lookups_ended == flight_->owners.size();
+  if ((has_all || flight_->is_late) && !shortlist_.expects_enough(candidates())) {
+    send({.lookups = has_all ? shortlist_.worth_widening(findings_) : std::vector<size_t>(),
+          .probes = shortlist_.take_probes(findings_)});
   }
 }
 
