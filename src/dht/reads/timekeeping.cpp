@@ -72,7 +72,7 @@ Timekeeping::Timekeeping(Runtime& runtime, transport::Rpc& rpc, const Directory&
 // The two come from different teams, and from opposite ends of the order of regions and machines.
 std::optional<PeerInfo> Timekeeping::keeper(const Directory& directory, size_t which) {
   std::vector<PeerInfo> holders = directory.route(Key{uint64_t{which} << 62}).value_or(Route{}).holders;
-  std::erase_if(holders, [&](const PeerInfo& holder) { return directory.is_gone(holder.id); });
+  std::erase_if(holders, [&](const PeerInfo& holder) { return directory.is_out(holder.id); });
   std::ranges::sort(holders, {}, [](const PeerInfo& peer) { return std::tuple(peer.region, peer.machine, peer.id); });
   if (holders.empty()) {
     return std::nullopt;
@@ -136,7 +136,7 @@ PeerInfo Timekeeping::choose_relay(Level level) {
   };
   std::vector<PeerInfo> relays = directory_.route(group.upper_half().first).value_or(Route{}).holders;
   std::erase_if(relays, [&](const PeerInfo& peer) {
-    return failed_at_.contains(peer.id) || directory_.is_gone(peer.id) || round_trip(peer) > kFarthestRelay;
+    return failed_at_.contains(peer.id) || directory_.is_out(peer.id) || round_trip(peer) > kFarthestRelay;
   });
   // First holders are the busiest.
   return relays.empty() ? self : std::ranges::min(relays | std::views::reverse, {}, [&](const PeerInfo& peer) {

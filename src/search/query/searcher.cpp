@@ -17,7 +17,7 @@ namespace {
 // Leftovers beyond these wait for the next search that meets them.
 constexpr size_t kMaxErasures = 32;
 constexpr Duration kErasureTime = 10s;
-constexpr Duration kTimeToAnswer = 100us;
+constexpr Duration kTimeToAnswer = 10us;
 // For the crowded images among a search's results: some 240 publishers with the longest texts, or 10,000 with usual
 // ones.
 constexpr size_t kMaxPagesOfPublishers = 16;
