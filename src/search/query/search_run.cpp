@@ -97,10 +97,11 @@ SearchRun::Round SearchRun::next_round() {
     round.records = shortlist_.worth_reading(candidates(), findings_);
   }
   std::ranges::copy(std::exchange(overdue_, {}), std::back_inserter(round.records));
-  if (round.empty()) {
-    round.probes = shortlist_.take_probes(findings_);
+  for (const dht::Key image : round.records) {
+    shortlist_.set_standing(image, Standing::reading);
   }
-  if (round.empty()) {
+  if (round.empty() || (!twins_ && !shortlist_.expects_enough(candidates()))) {
+    round.probes = shortlist_.take_probes(findings_);
     round.lookups = shortlist_.worth_widening(findings_);
   }
   return round;

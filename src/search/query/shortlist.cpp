@@ -34,6 +34,8 @@ constexpr size_t kSpareCandidates = 10;
 constexpr float kCrowdingOfCopies = 0.04F;
 constexpr float kCrowdingBesideLikely = 0.12F;
 constexpr size_t kManyImages = 4;
+constexpr size_t kPlacesAmongManyCopies = 16;
+constexpr size_t kPlacesPerMiss = kPlacesAmongManyCopies / kWeakPlaces;
 
 // Bounds the answers that are under way at once, at 26 bytes a hit. Other lookups wait for the next round.
 constexpr size_t kMostWidenedHitsInRound = 6000;
@@ -48,6 +50,7 @@ constexpr size_t kLeastRecurrence = 3;
 constexpr double kFilledShare = 1.0 / 3;
 constexpr size_t kProbesPerWithheld = 2;
 
+bool is_awaited(Standing standing) { return standing == Standing::unread || standing == Standing::reading; }
 bool is_withheld(Standing standing) { return standing == Standing::removed || standing == Standing::excluded; }
 
 }  // namespace
@@ -101,9 +104,8 @@ Shortlist::Reach Shortlist::reach(std::span<const Candidate> candidates, std::sp
   for (const Candidate& candidate : candidates) {
     const Standing known = standing(candidate.image);
     if (candidate.votes >= reach.likely_votes) {
-      const bool is_awaited = known == Standing::unread || known == Standing::reading;
       has_likely = has_likely || known == Standing::unreadable || known == Standing::convincing ||
-                   (is_awaited && candidate.votes >= kSureVotes);
+                   (is_awaited(known) && candidate.votes >= kSureVotes);
     } else if (known == Standing::convincing) {
       reach.places += kPlacesPerWeakCopy;
     } else if (is_withheld(known)) {
@@ -115,13 +117,17 @@ Shortlist::Reach Shortlist::reach(std::span<const Candidate> candidates, std::sp
   for (const Findings& found : findings) {
     crowding += found.crowding() / static_cast<float>(findings.size());
   }
-  const bool copies_may_abound = count(Standing::convincing) >= kManyImages ||
-                                 crowding >= (has_likely ? kCrowdingBesideLikely : kCrowdingOfCopies);
+  const bool has_many_copies = expected_copies(candidates) >= kManyImages;
+  const bool copies_may_abound =
+      has_many_copies || crowding >= (has_likely ? kCrowdingBesideLikely : kCrowdingOfCopies);
 
   if (copies_may_abound || exhaustive_) {
     reach.least_votes = copies_may_abound ? kFaintVotes : kPossibleVotes;
   }
-  if (exhaustive_) {
+  if (has_many_copies && !exhaustive_) {
+    // Some are sure to be weak. Wider lookups reorder the rest, which is no reason to try anew.
+    reach.places += kPlacesAmongManyCopies - std::min(kPlacesAmongManyCopies, kPlacesPerMiss * count(Standing::unlike));
+  } else if (exhaustive_) {
     reach.places += kExhaustiveWeakPlaces;
   } else if (copies_may_abound || !has_likely) {
     reach.places += kWeakPlaces;
@@ -138,8 +144,8 @@ std::vector<dht::Key> Shortlist::worth_reading(std::span<const Candidate> candid
                                                std::span<const Findings> findings) const {
   Reach weak = reach(candidates, findings);
   size_t places = this->places();
-  // Images that proved unlike the query give their places back, but only while copies keep turning up.
-  size_t refunds = count(Standing::convincing);
+  // Images that proved unlike the query give their places back, but only while copies are lacking and keep turning up.
+  size_t refunds = has_enough() ? 0 : count(Standing::convincing);
   std::vector<dht::Key> images;
   for (const Candidate& candidate : candidates) {
     const bool likely = candidate.votes >= weak.likely_votes;
@@ -159,11 +165,10 @@ std::vector<dht::Key> Shortlist::worth_reading(std::span<const Candidate> candid
   return images;
 }
 
-bool Shortlist::expects_enough(std::span<const Candidate> candidates) const {
-  const size_t sure = std::ranges::count_if(candidates, [this](const Candidate& candidate) {
-    return candidate.votes >= kSureVotes && standing(candidate.image) == Standing::reading;
-  });
-  return sure + count(Standing::convincing) >= wanted_results_;
+size_t Shortlist::expected_copies(std::span<const Candidate> candidates) const {
+  return count(Standing::convincing) + std::ranges::count_if(candidates, [this](const Candidate& candidate) {
+           return candidate.votes >= kSureVotes && is_awaited(standing(candidate.image));
+         });
 }
 
 size_t Shortlist::earned_probes() const {

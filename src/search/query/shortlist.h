@@ -35,7 +35,9 @@ class Shortlist {
   // Until then a probe may be dismissed by a sample, and its image stays unread.
   bool has_probe_paid() const { return earned_probes() > 0; }
   // Whether the reads under way all but surely fill the results.
-  bool expects_enough(std::span<const Candidate> candidates) const;
+  bool expects_enough(std::span<const Candidate> candidates) const {
+    return expected_copies(candidates) >= wanted_results_;
+  }
   bool has_enough() const { return count(Standing::convincing) >= wanted_results_; }
   // Takes the convincing images that are not among `copies`, which is sorted, for overlays. Returns whether there are
   // any.
@@ -67,6 +69,7 @@ class Shortlist {
   // For the images that may become results, and for the reads of one round.
   size_t places() const;
   size_t earned_probes() const;
+  size_t expected_copies(std::span<const Candidate> candidates) const;
   Reach reach(std::span<const Candidate> candidates, std::span<const Findings> findings) const;
 
   size_t wanted_results_;
