@@ -18,6 +18,7 @@
 #include "dht/replication/hubs.h"
 #include "dht/replication/replicator.h"
 #include "dht/replication/trials.h"
+#include "dht/upgrade/gate.h"
 #include "runtime/hash.h"
 
 namespace mosaic::dht {
@@ -80,10 +81,13 @@ void add_trouble(std::vector<Trouble>& troubles, const Trouble& trouble) {
 }  // namespace
 
 struct Dht::Parts {
-  Parts(Runtime& runtime, transport::Rpc& rpc, Store& store, Options given)
+  Parts(Runtime& runtime, transport::Rpc& rpc, Store& store, Options given, Gate::Leave leave)
       : options(std::move(given)),
+        level(runtime, rpc, store, options.release),
         gossip(runtime, rpc, options.client_only),
-        directory(runtime, rpc, gossip, identify(runtime, rpc, store, options), options.contacts, options.client_only),
+        directory(runtime, rpc, gossip, identify(runtime, rpc, store, options), options.contacts, options.client_only,
+                  options.release.highest),
+        gate(runtime, directory, level, options.client_only ? nullptr : std::move(leave)),
         context{runtime, rpc, store, directory, options, directory.self()},
         replicas(context,
                  [this](Replica& replica, const std::optional<Config>& earlier) { epoch_changed(replica, earlier); }),
@@ -118,7 +122,7 @@ struct Dht::Parts {
       reconfigurer.review_soon(kHeartbeatInterval / 10);
     });
     tasks.spawn(tick_forever());
-    tasks.spawn(found_network(context, replicas));
+    tasks.spawn(found_network(context, replicas, level));
     tasks.spawn(become_established());
   }
 
@@ -233,8 +237,10 @@ struct Dht::Parts {
   }
 
   Options options;
+  OpenLevel level;
   Gossip gossip;
   Directory directory;
+  Gate gate;
   Context context;
   Replicas replicas;
   Admission admission;
@@ -262,7 +268,7 @@ struct Dht::Parts {
 };
 
 Dht::Dht(Runtime& runtime, transport::Rpc& rpc, Store& store, Options options)
-    : parts_(std::make_unique<Parts>(runtime, rpc, store, std::move(options))) {}
+    : parts_(std::make_unique<Parts>(runtime, rpc, store, std::move(options), std::bind_front(&Dht::leave, this))) {}
 
 Dht::~Dht() = default;
 
@@ -331,6 +337,10 @@ Directory& Dht::directory() { return parts_->directory; }
 Gossip& Dht::gossip() { return parts_->gossip; }
 
 Lineage& Dht::lineage() { return parts_->replicas.lineage(); }
+
+Level Dht::level() const { return parts_->level.get(); }
+
+Gate& Dht::gate() { return parts_->gate; }
 
 Load Dht::mean_load() const { return parts_->loads.mean(); }
 

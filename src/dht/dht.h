@@ -11,6 +11,7 @@
 #include "dht/flow/admission.h"
 #include "dht/makeup.h"
 #include "dht/peer_info.h"
+#include "dht/release.h"
 #include "dht/store.h"
 #include "runtime/runtime.h"
 #include "transport/rpc.h"
@@ -18,6 +19,7 @@
 namespace mosaic::dht {
 
 class Directory;
+class Gate;
 class Gossip;
 class Lineage;
 class OverruledCopies;
@@ -47,6 +49,7 @@ struct Options {
   uint64_t repair_bytes_per_second = uint64_t{32} << 20;
   // In a smaller network, hubs would save little and make a publish slower.
   size_t hubs_from_peers = 350;
+  Release release{};
 };
 
 struct WriteOptions {
@@ -183,6 +186,7 @@ struct Status {
 class Dht {
  public:
   // Starts at once. Register guards, read services and gossip topics before returning to the event loop.
+  // Throws TooOld if the store has been used at a later level.
   Dht(Runtime& runtime, transport::Rpc& rpc, Store& store, Options options);
   ~Dht();
 
@@ -222,6 +226,9 @@ class Dht {
   Directory& directory();
   Gossip& gossip();
   Lineage& lineage();
+  // The latest level whose formats this peer may write and send.
+  Level level() const;
+  Gate& gate();
   // The mean over a sample of the network's peers.
   Load mean_load() const;
   // Takes a larger sample at once. The usual one is up to a minute and a half old.

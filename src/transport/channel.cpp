@@ -29,6 +29,7 @@ bool well_formed(const Frame& frame, std::string_view payload) {
       return payload.empty();
     case FrameKind::callee_lineage:
     case FrameKind::caller_lineage:
+    case FrameKind::other_level:
       return true;
   }
   return false;
@@ -97,9 +98,15 @@ void Channel::ask_for_version(Address silent) {
   }
 }
 
+std::optional<std::string> Channel::version_mismatch() const {
+  std::optional<std::string> of_levels = levels_ != nullptr ? levels_->mismatch() : std::nullopt;
+  return of_levels || versions_ == nullptr ? of_levels : versions_->mismatch();
+}
+
 void Channel::add_to_batch(Incarnation to, uint64_t sequence, Frame frame, std::string_view payload) {
   frame.host = self_.address.host;
   frame.port = self_.address.port;
+  frame.levels = levels_ != nullptr ? levels_->stamp() : LevelStamp();
   frame.lineage = lineage_digest();
   frame.unconfirmed = lineage_ != nullptr && !lineage_->is_confirmed() ? 1 : 0;
   frame.queue = queue_code(meter_.report() + upload_limit_.backlog(Priority::search));
@@ -152,6 +159,10 @@ void Channel::receive(Address source, std::string_view datagram) {
     }
     return;
   }
+  // After the lineage, since another past's level is not this one's.
+  if (frame.kind != FrameKind::hello && !pass_level_check(from, frame, reader.rest())) {
+    return;
+  }
   if (frame.kind != FrameKind::hello && lineage_ != nullptr) {
     lineage_->note_kin(frame.unconfirmed == 0);
   }
@@ -181,6 +192,22 @@ void Channel::compare_lineages(Contact from, const Frame& frame, std::string_vie
 void Channel::state_lineage(Contact to, FrameKind kind, const Frame& answered) {
   send(to, {.call = answered.call, .kind = kind, .ends_burst = 1, .burst = answered.burst},
        lineage_ != nullptr ? lineage_->statement() : std::string());
+}
+
+bool Channel::pass_level_check(Contact from, const Frame& frame, std::string_view payload) {
+  // Peers without a lineage have yet to join or found a network, and so know no level.
+  if (levels_ == nullptr || frame.lineage == 0) {
+    return frame.kind != FrameKind::other_level;
+  }
+  if (frame.kind == FrameKind::other_level) {
+    levels_->hear_refusal(from.address, frame.levels, release_name_in(payload));
+    return false;
+  }
+  const bool is_admitted = levels_->admits(frame.levels);
+  if (!is_admitted && awaits_answer(frame)) {
+    send(from, {.call = frame.call, .kind = FrameKind::other_level, .ends_burst = 1}, levels_->release());
+  }
+  return is_admitted;
 }
 
 bool Channel::accept(const Envelope& envelope, const Frame& frame, std::string_view payload) {

@@ -13,7 +13,7 @@
 
 namespace mosaic::transport {
 
-// Single frames between incarnations of one lineage: secret, authentic, and delivered at most once.
+// Single frames between incarnations of one lineage and level: secret, authentic, and delivered at most once.
 class Channel {
  public:
   // Gets only well-formed frames. The payload is valid during the call.
@@ -30,7 +30,8 @@ class Channel {
 
   void check_lineage(LineageCheck* check) { lineage_ = check; }
   void check_versions(Versions* versions) { versions_ = versions; }
-  const Versions* versions() const { return versions_; }
+  void check_levels(LevelCheck* check) { levels_ = check; }
+  std::optional<std::string> version_mismatch() const;
   void ask_for_version(Address silent);
 
   Contact self() const { return self_; }
@@ -47,12 +48,14 @@ class Channel {
   uint32_t lineage_digest() const { return lineage_ != nullptr ? lineage_->digest() : 0; }
   void compare_lineages(Contact from, const Frame& frame, std::string_view statement);
   void state_lineage(Contact to, FrameKind kind, const Frame& answered);
+  bool pass_level_check(Contact from, const Frame& frame, std::string_view payload);
 
   Runtime& runtime_;
   Contact self_;
   const CongestionMeter& meter_;
   Receiver receiver_;
   LineageCheck* lineage_ = nullptr;
+  LevelCheck* levels_ = nullptr;
   Versions* versions_ = nullptr;
   Cipher cipher_;
   Sessions sessions_;

@@ -11,7 +11,7 @@ struct gcry_cipher_handle;
 
 namespace mosaic::transport {
 
-// Raise it in any release whose peers would misread those of the last. `Versions` then has both sides say so.
+// Peers of two wire versions can only tell each other so, through `Versions`. Formats change by levels instead.
 inline constexpr uint8_t kWireVersion = 5;
 
 // In the clear. It decides the key, and with a salt the nonce. No run gives two datagrams the same one.

@@ -6,6 +6,7 @@
 #include <cstdint>
 
 #include "transport/cipher.h"
+#include "transport/level_check.h"
 #include "transport/messages.h"
 
 namespace mosaic::transport {
@@ -24,6 +25,8 @@ enum class FrameKind : uint8_t {
   callee_lineage,
   // Answers that, unless the two agree by then.
   caller_lineage,
+  // Turns down a caller's datagram since one of the two does not speak the network's level. Names the callee's release.
+  other_level,
 };
 
 struct Frame {
@@ -55,6 +58,9 @@ struct Frame {
   uint32_t wait = 0;
   // The sender's `LineageCheck::digest`.
   uint32_t lineage = 0;
+  LevelStamp levels{};
+  // Sent as zero, and not read.
+  uint8_t spare = 0;
 
   Address sender() const { return {.host = host, .port = port}; }
 };

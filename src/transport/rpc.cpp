@@ -69,10 +69,9 @@ void Rpc::check_lineage(LineageCheck* check) { parts_->channel.check_lineage(che
 
 void Rpc::check_versions(Versions* versions) { parts_->channel.check_versions(versions); }
 
-std::optional<std::string> Rpc::version_mismatch() const {
-  const Versions* versions = parts_->channel.versions();
-  return versions != nullptr ? versions->mismatch() : std::nullopt;
-}
+void Rpc::check_levels(LevelCheck* check) { parts_->channel.check_levels(check); }
+
+std::optional<std::string> Rpc::version_mismatch() const { return parts_->channel.version_mismatch(); }
 
 void Rpc::serve(Method method, std::function<void(Request)> handler) {
   parts_->queue.serve(method.id, std::move(handler));

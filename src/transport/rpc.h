@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "runtime/runtime.h"
+#include "transport/level_check.h"
 #include "transport/lineage_check.h"
 #include "transport/messages.h"
 #include "transport/retry_account.h"
@@ -51,9 +52,11 @@ class Rpc {
   Contact self() const;
   // Without a check, the digest is zero. It must live until it is replaced, or until this is destroyed.
   void check_lineage(LineageCheck* check);
+  // Without a check, all levels pass. It must live as long as a lineage's.
+  void check_levels(LevelCheck* check);
   // From then on, peers that leave control calls unanswered are asked for their version. It must outlive this.
   void check_versions(Versions* versions);
-  // See Versions::mismatch.
+  // See Versions::mismatch and LevelCheck::mismatch.
   std::optional<std::string> version_mismatch() const;
 
   // A request may reach its handler more than once if its reply is lost, so handlers must be idempotent.

@@ -6,7 +6,6 @@
 #include <algorithm>
 
 #include "runtime/bytes.h"
-#include "transport/frame.h"
 
 namespace mosaic::transport {
 namespace {
@@ -21,9 +20,38 @@ constexpr size_t kMostAskedInTurn = 512;
 constexpr size_t kMostRemembered = 1024;
 constexpr Duration kWarningInterval = 1min;
 
+constexpr size_t kReleaseBytes = 32;
+
+// The defaults are those of an empty request.
+struct Version4Frame {
+  static constexpr uint8_t kRequest = 0;
+  static constexpr uint8_t kHello = 4;
+
+  uint32_t call = 0;
+  uint32_t host = 0;
+  uint16_t port = 0;
+  uint8_t kind : 4 = kRequest;
+  uint8_t priority : 4 = 0;
+  uint8_t queue = 0;
+  uint8_t method = 0;
+  uint8_t fragment = 0;
+  uint8_t fragments = 1;
+  uint8_t ends_burst = 1;
+  uint16_t burst = 1;
+  uint16_t edition = 0;
+  uint32_t stamp = 0;
+  uint32_t wait = 0;
+  uint32_t lineage = 0;
+};
+
 uint32_t milliseconds(Time time) { return static_cast<uint32_t>(time.time_since_epoch() / 1ms); }
 
 }  // namespace
+
+std::string release_name_in(std::string_view bytes) {
+  bytes = bytes.substr(0, kReleaseBytes);
+  return {bytes.begin(), std::ranges::find_if(bytes, [](char letter) { return letter < ' ' || letter > '~'; })};
+}
 
 struct Versions::Notice {
   std::array<uint8_t, crypto_secretbox_NONCEBYTES> nonce;
@@ -102,7 +130,7 @@ bool Versions::believe(const Challenge& echoed, const Version& version) {
 }
 
 void Versions::send_notice(Network& network, Address to, const Challenge& challenge, const Challenge& echo) {
-  std::array<char, 32> release{};
+  std::array<char, kReleaseBytes> release{};
   own_.release.copy(release.data(), release.size());
   std::string text;
   append(text, own_.wire);
@@ -125,14 +153,13 @@ bool Versions::receive_notice(Network& network, Address source, std::string_view
   }
   ByteReader text(bytes_of(notice.text));
   const auto wire = text.read<uint32_t>();
-  const auto release = text.read<std::array<char, 32>>();
+  const std::string_view release = text.take(kReleaseBytes);
   const auto challenge = text.read<Challenge>();
   const auto echo = text.read<Challenge>();
   if (wire == own_.wire) {
     return true;
   }
-  const auto is_printable = [](char letter) { return letter >= ' ' && letter <= '~'; };
-  const Version version{wire, {release.begin(), std::ranges::find_if_not(release, is_printable)}};
+  const Version version{wire, release_name_in(release)};
   const bool is_first = echo == Challenge();
   if ((is_first || believe(echo, version)) && challenge != Challenge()) {
     send_notice(network, source, is_first ? challenge_for(source, false) : Challenge(), challenge);
@@ -143,8 +170,7 @@ bool Versions::receive_notice(Network& network, Address source, std::string_view
 // The hello repeats the call and the stamp. No real call has the method 0.
 void Versions::provoke_hello(Network& network, Address to, bool was_asked) {
   const Challenge challenge = challenge_for(to, was_asked);
-  const Frame frame{
-      .call = challenge.was_asked, .fragments = 1, .ends_burst = 1, .burst = 1, .stamp = challenge.issued_ms};
+  const Version4Frame frame{.call = challenge.was_asked, .stamp = challenge.issued_ms};
   std::string datagram;
   version_4_.seal({Incarnation{run_}, Incarnation::unknown, random_()}, bytes_of(frame), {}, datagram);
   network.send(to, datagram);
@@ -152,15 +178,15 @@ void Versions::provoke_hello(Network& network, Address to, bool was_asked) {
 
 bool Versions::receive_version_4(Network& network, Address source, std::string_view datagram) {
   const std::optional<Cipher::Opened> opened = version_4_.open(datagram);
-  if (!opened || opened->text.size() < sizeof(Frame)) {
+  if (!opened || opened->text.size() < sizeof(Version4Frame)) {
     return false;
   }
-  const auto frame = ByteReader(opened->text).read<Frame>();
-  if (frame.kind == FrameKind::hello) {
-    const Address peer = frame.host != 0 ? frame.sender() : source;
+  const auto frame = ByteReader(opened->text).read<Version4Frame>();
+  if (frame.kind == Version4Frame::kHello) {
+    const Address peer = frame.host != 0 ? Address{frame.host, frame.port} : source;
     believe({static_cast<uint64_t>(opened->envelope.receiver), peer.packed(), frame.stamp, frame.call},
             {4, "an earlier release"});
-  } else if (frame.kind == FrameKind::request && frame.method != 0 && take_turn(network, source, false)) {
+  } else if (frame.kind == Version4Frame::kRequest && frame.method != 0 && take_turn(network, source, false)) {
     provoke_hello(network, source, false);
   }
   return true;

@@ -12,6 +12,9 @@
 
 namespace mosaic::transport {
 
+// What another peer calls its release, as far as it is fit for a log or a terminal.
+std::string release_name_in(std::string_view bytes);
+
 // Tells a peer of another wire version from a dead one, by notices whose format no version may change
 // (docs/formats/datagrams.md). Only the echo of a fresh challenge is believed, and no datagram draws more than one in
 // return, nor a longer one.

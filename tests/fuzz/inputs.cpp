@@ -10,10 +10,15 @@
 #include "app/http/parameters.h"
 #include "app/http/text.h"
 #include "app/peer/invite.h"
+#include "dht/directory/peer_table.h"
+#include "dht/upgrade/open_level.h"
 #include "index/vocabulary/vocabulary_file.h"
+#include "runtime/simulated/world.h"
 #include "search/records/guard.h"
 #include "search/records/record_reader.h"
 #include "search/records/statement.h"
+#include "storage/disk_store.h"
+#include "transport/versions.h"
 #include "vision/features_format.h"
 
 namespace mosaic {
@@ -88,6 +93,50 @@ void parse_record(std::string_view bytes) {
   }
 }
 
+void parse_peer_fact(std::string_view bytes) {
+  if (const std::optional<dht::PeerRow> row = dht::PeerRow::parse(bytes, 0)) {
+    check(row->fact() == bytes, "a fact is passed on as it came");
+  }
+}
+
+void parse_release_name(std::string_view bytes) {
+  check(
+      std::ranges::all_of(transport::release_name_in(bytes), [](unsigned char letter) { return std::isprint(letter); }),
+      "a name is printable");
+}
+
+struct FixedLineage final : transport::LineageCheck {
+  uint32_t digest() const override { return 1; }
+  bool is_confirmed() const override { return true; }
+  std::string statement() const override { return {}; }
+  void note_kin(bool /*is_confirmed*/) override {}
+  void hear(const Heard& /*heard*/) override {}
+};
+
+// Frames from a member, each after its length, to a peer that has a call under way.
+void receive_frames(std::string_view bytes) {
+  constexpr transport::Method kEcho{1, transport::Priority::control};
+  simulated::World world(1);
+  simulated::Host& host = world.add_host();
+  const Address member = world.add_host().address();
+  storage::DiskStore store(host.runtime(), {});
+  transport::Rpc rpc(host.runtime(), {}, host.address());
+  const dht::OpenLevel level(host.runtime(), rpc, store, {"", 2, 3});
+  FixedLineage lineage;
+  rpc.check_lineage(&lineage);
+  rpc.serve(kEcho, [](const transport::Request& request) { request.reply(request.body); });
+  const transport::Rpc::Call call = rpc.start({member, dht::Incarnation{1}}, kEcho, {}, {}, [](const auto&) {});
+  transport::Cipher cipher({});
+  uint64_t sequence = 0;
+  for (ByteReader reader(bytes); !reader.done(); world.run_for(2ms)) {
+    std::string datagram;
+    cipher.seal({dht::Incarnation{1}, rpc.self().incarnation, ++sequence}, reader.take(reader.read<uint8_t>()), {},
+                datagram);
+    world.fabric().send(member, host.address(), datagram);
+  }
+  check(level.get() <= 3, "a peer uses no level that it does not know");
+}
+
 using Parser = void (*)(std::string_view);
 constexpr std::array kParsers = std::to_array<Parser>({
     [](std::string_view bytes) { check_descriptors(app::parse_npy(bytes)); },
@@ -104,6 +153,9 @@ constexpr std::array kParsers = std::to_array<Parser>({
     parse_features,
     parse_entries,
     parse_record,
+    parse_peer_fact,
+    parse_release_name,
+    receive_frames,
 });
 
 }  // namespace

@@ -165,7 +165,8 @@ void Cluster::start(Peer& peer, size_t founding_peers, std::vector<Address> invi
                               .dht = {.machine = fmt::format("m{}", machine_of(peer.number)),
                                       .region = std::string(machine_of(peer.number) % options_.regions, 'r'),
                                       .founding_peers = founding_peers,
-                                      .hubs_from_peers = options_.hubs_from_peers},
+                                      .hubs_from_peers = options_.hubs_from_peers,
+                                      .release = peer.release},
                               .store = options_.store,
                               .index = options_.index};
   options.dht.contacts = std::move(invite);

@@ -47,6 +47,8 @@ struct Peer {
   bool may_hide_damage = false;
   // Its clock has stood still, so until this true time it may trust a lease that has ended.
   Time misjudges_leases_until = Time::min();
+  // For its next start.
+  dht::Release release;
   std::optional<search::Node> node;
   // Requests to this run, which end with it.
   TaskScope requests;

@@ -3,7 +3,6 @@
 
 #include "runtime/bytes.h"
 #include "tests/transport/pair.h"
-#include "transport/frame.h"
 
 namespace mosaic::transport {
 namespace {
@@ -114,10 +113,12 @@ TEST_F(Pair, NameAServerOfVersion4ByItsHello) {
   network.set_receiver([&](Address from, std::string_view datagram) {
     if (const std::optional<Cipher::Opened> opened = old.open(datagram)) {
       EXPECT_EQ(opened->envelope.receiver, Incarnation::unknown) << "a handler would get it";
-      auto hello = ByteReader(opened->text).read<Frame>();
-      hello.kind = FrameKind::hello;
+      constexpr size_t kKindAt = 10;
+      std::string hello(opened->text);
+      ASSERT_EQ(hello.size(), 32);
+      hello[kKindAt] = 4;
       std::string answer;
-      old.seal({Incarnation{7}, opened->envelope.sender, 1}, bytes_of(hello), bytes_of(uint64_t{0}), answer);
+      old.seal({Incarnation{7}, opened->envelope.sender, 1}, hello, bytes_of(uint64_t{0}), answer);
       network.send(from, answer);
     }
   });

@@ -25,6 +25,7 @@ struct Arguments {
   std::string name;
   std::string publisher;
   bool with_ranges = false;
+  bool open_now = false;
 };
 
 void exit_unless(bool succeeded) {
@@ -161,6 +162,9 @@ class Commands {
         ->check(CLI::ExistingFile)
         ->excludes(exporting);
 
+    add("upgrade", "Show how far an upgrade has come, and which peers are behind", [](const Arguments& given) {
+      show_upgrade(given.peer, given.open_now);
+    }).add_flag("--now", arguments_->open_now, "Open the next level without the hour in which peers can go back");
     add("invite", "Print an invite for a new peer", [](const Arguments& given) { show_invite(given.peer); });
     add("leave", "Make a peer hand over its data and stop", [](const Arguments& given) { request_leave(given.peer); });
     add("recover", "Rebuild the ranges that have lost their quorum for good",

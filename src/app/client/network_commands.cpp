@@ -89,6 +89,33 @@ std::string describe_words(const Json& report) {
   return text;
 }
 
+std::string describe_upgrade(const Json& upgrade) {
+  const int level = upgrade.at("level");
+  std::string text = fmt::format("The network is at level {}. This peer speaks up to level {}.\n", level,
+                                 shown(upgrade.at("highest")));
+  if (upgrade.at("ready") == 0) {
+    return text + "No running holder speaks a later level, so none is behind.\n";
+  }
+  text += fmt::format("Level {} is spoken by {} of {}.\n", level + 1, shown(upgrade["ready"]),
+                      counted(upgrade.at("holders"), "running holder"));
+  if (upgrade.contains("obstacle")) {
+    text += fmt::format("It cannot open yet. {}\n", shown(upgrade["obstacle"]));
+  } else {
+    const int minutes = (upgrade.at("grace_seconds").get<int>() / 60) + 1;
+    text += fmt::format("It opens in about {}, or at once with --now. After that, no peer can go back.\n",
+                        counted(minutes, "minute"));
+  }
+  if (!upgrade.at("peers").empty()) {
+    text += fmt::format("\n{:<18}{:<23}{:<21}machine\n", "behind", "address", "version");
+  }
+  for (const Json& peer : upgrade["peers"]) {
+    text += fmt::format("{:<18}{:<23}{:<21}{}\n", shown(peer.at("id")), shown(peer.at("address")),
+                        shown(peer.value("version", Json(peer.at("gone") == true ? "(off)" : "(silent)"))),
+                        shown(peer.value("machine", Json(""))));
+  }
+  return text + (upgrade.at("next") == "" ? "" : "and more, which GET /v1/upgrade lists\n");
+}
+
 bool is_whole_vocabulary(std::string_view file) {
   return index::read_vocabulary_file(file, [](const index::Plan&) {});
 }
@@ -121,6 +148,15 @@ void show_words(const PeerOptions& peer, const WordsOptions& options) {
     const Json report = client.get(with_parameters("/v1/words", {{"limit", options.limit}}));
     print_answer(peer, report, describe_words(report));
   }
+}
+
+void show_upgrade(const PeerOptions& peer, bool open_now) {
+  PeerClient client(peer);
+  if (open_now) {
+    client.call(operation("/v1/upgrade"), "level");
+  }
+  const Json upgrade = client.call({.target = "/v1/upgrade"}, "level");
+  print_answer(peer, upgrade, describe_upgrade(upgrade));
 }
 
 void show_invite(const PeerOptions& peer) {

@@ -152,6 +152,9 @@ constexpr std::array kRoutes = {
           .parameters = "",
           .needs_token = true,
           .needs_network = false},
+    Route{
+        .method = "GET", .path = "/v1/upgrade", .handler = get_upgrade, .parameters = "from limit", .most_at_once = 4},
+    Route{.method = "POST", .path = "/v1/upgrade", .handler = open_next_level, .needs_token = true},
     Route{.method = "POST",
           .path = "/v1/leave",
           .handler = leave_network,

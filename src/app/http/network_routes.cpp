@@ -5,6 +5,7 @@
 #include "app/peer/invite.h"
 #include "dht/consensus/lineage.h"
 #include "dht/directory/directory.h"
+#include "dht/upgrade/gate.h"
 #include "index/vocabulary/loops.h"
 #include "index/vocabulary/vocabulary_file.h"
 
@@ -68,18 +69,17 @@ Json describe(const std::vector<index::WordReport>& words, const dht::CopyCounte
   return described;
 }
 
-}  // namespace
-
-Reply list_peers(Call call) {
+// Adds to `answer` the page that the call asks for. `list` is like Directory::list_peers.
+Reply with_page_of_peers(Call call, Json answer,
+                         std::function<std::vector<dht::Directory::ListedPeer>(dht::PeerId, size_t)> list) {
   const auto from = call.parameters.parsed("from", "a peer's id", parse_peer_id).value_or(dht::PeerId{});
   const size_t limit = call.parameters.integer("limit", 1, kMaxPeersListed).value_or(kUsualPeersListed);
   if (call.parameters.failure()) {
     co_return *call.parameters.failure();
   }
-  const dht::Directory& directory = call.site.node.dht().directory();
   std::vector<Task<Json>> descriptions;
   std::string next;
-  for (const dht::Directory::ListedPeer& peer : directory.list_peers(from, limit + 1)) {
+  for (const dht::Directory::ListedPeer& peer : list(from, limit + 1)) {
     if (peer.info.id < from) {
       break;
     }
@@ -90,7 +90,43 @@ Reply list_peers(Call call) {
     }
   }
   const std::vector<Json> peers = co_await when_all(call.site.runtime.clock, std::move(descriptions));
-  co_return json_response({{"total", directory.peer_count()}, {"peers", peers}, {"next", next}});
+  answer.update({{"peers", peers}, {"next", next}});
+  co_return json_response(answer);
+}
+
+}  // namespace
+
+Reply list_peers(Call call) {
+  const dht::Directory& directory = call.site.node.dht().directory();
+  return with_page_of_peers(std::move(call), {{"total", directory.peer_count()}},
+                            [&directory](dht::PeerId from, size_t count) { return directory.list_peers(from, count); });
+}
+
+Reply get_upgrade(Call call) {
+  dht::Dht& dht = call.site.node.dht();
+  const dht::Gate& gate = dht.gate();
+  const dht::Release& release = call.site.options.dht.release;
+  const std::optional<std::string> obstacle = gate.ready_count() > 0 ? co_await gate.obstacle() : std::nullopt;
+  Json answer = {{"level", dht.level()},        {"lowest", release.lowest},
+                 {"highest", release.highest},  {"holders", dht.directory().peer_count()},
+                 {"ready", gate.ready_count()}, {"grace_seconds", gate.grace_left() / 1s}};
+  if (obstacle) {
+    answer["obstacle"] = *obstacle;
+  }
+  co_return co_await with_page_of_peers(std::move(call), std::move(answer), std::bind_front(&dht::Gate::behind, &gate));
+}
+
+Reply open_next_level(Call call) {
+  dht::Dht& dht = call.site.node.dht();
+  const Time deadline = call.deadline();
+  // With no level left to open it succeeds, so it is safe to repeat.
+  if (dht.gate().ready_count() > 0) {
+    if (std::optional<std::string> reason = co_await dht.gate().open_now(deadline)) {
+      const bool timed_out = call.site.runtime.clock.now() >= deadline;
+      co_return Failure{timed_out ? Failure::Kind::busy : Failure::Kind::bad_request, std::move(*reason)};
+    }
+  }
+  co_return json_response({{"level", dht.level()}});
 }
 
 Reply list_words(Call call) {

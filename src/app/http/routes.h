@@ -85,6 +85,8 @@ Reply import_words(Call call);
 Reply make_invite(Call call);
 Reply leave_network(Call call);
 Reply force_recovery(Call call);
+Reply get_upgrade(Call call);
+Reply open_next_level(Call call);
 
 // status_routes.cpp
 Reply get_status(Call call);

@@ -17,9 +17,10 @@
 #include "app/peer/reach_watch.h"
 #include "app/peer/secret_files.h"
 #include "app/peer/turned_away.h"
-#include "app/version.h"
+#include "app/release.h"
 #include "dht/consensus/lineage.h"
 #include "dht/directory/directory.h"
+#include "dht/upgrade/gate.h"
 #include "runtime/hash.h"
 #include "runtime/real/udp_socket.h"
 #include "transport/versions.h"
@@ -330,7 +331,8 @@ std::optional<NextRun> run_once(PeerSettings settings, bool stands_by) {
 
   const bool unlimited = options.dht.client_only || is_local(options.address);
   options.upload_bytes_per_second = settings.max_upload.value_or(unlimited ? 0 : kDefaultPublicUpload);
-  transport::Versions versions(runtime, options.secret, {.release = std::string(exact_version())});
+  options.dht.release = this_release();
+  transport::Versions versions(runtime, options.secret, {.release = options.dht.release.name});
   Door door(runtime.network, options.secret, versions);
   Knocks knocks(runtime, process.io(), door, options.secret, versions);
   Runtime node_runtime = on_network(runtime, standby_port ? *standby_port : door.for_node());
@@ -373,7 +375,7 @@ std::optional<NextRun> run_once(PeerSettings settings, bool stands_by) {
   RefusalWatch refusal_watch(process, node, options.dht.contacts, settings.rejoin);
   runtime.log.info(fmt::format("peer at {} (UDP), web page at http://{}, token in {}, version {}",
                                options.address.text(), server.address().text(), settings.token_file.string(),
-                               exact_version()));
+                               options.dht.release.name));
   if (has_moved) {
     runtime.log.warn(
         fmt::format("this machine no longer has the address {}, so the peer listens on all", wanted.text()));
@@ -400,6 +402,9 @@ std::optional<NextRun> run_once(PeerSettings settings, bool stands_by) {
   }
   if (!must_end && node.dht().lineage().is_outcast()) {
     throw std::runtime_error(node.dht().lineage().why_refused().value());
+  }
+  if (const std::optional<std::string> reason = node.dht().gate().why_ended(); reason && !must_end) {
+    throw dht::TooOld(*reason);
   }
   runtime.log.info("stopping");
   return must_end ? std::nullopt : next_run;

@@ -47,7 +47,7 @@ class RunsElsewhere : public std::runtime_error {
 
 // Returns after SIGTERM or SIGINT, or once the peer has left its network. Throws std::runtime_error if it cannot
 // start, or if the network turns its folder away.
-// Throws RunsElsewhere if a copy of the folder is running already.
+// Throws RunsElsewhere if a copy of the folder is running already, and dht::TooOld.
 void run_peer(PeerSettings settings);
 
 }  // namespace mosaic::app

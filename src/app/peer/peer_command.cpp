@@ -21,9 +21,15 @@ constexpr double kPartTimeSleep = 0.01;
 // As in packaging/mosaic.service.
 constexpr int kHasLeftExitCode = 3;
 constexpr int kRunsElsewhereExitCode = 4;
+constexpr int kTooOldExitCode = 5;
 // Each of these is a decision about one start, so no file may repeat it.
 constexpr std::array kCommandLineOnly{"allow-one-machine", "config", "help",
                                       "new-publisher",     "rejoin", "reset-options"};
+
+[[noreturn]] void exit_with(int code, std::string_view reason) {
+  fmt::print(stderr, "mosaic: {}\n", reason);
+  throw CLI::RuntimeError(code);
+}
 
 bool is_among(std::string_view name, const auto& names) { return std::ranges::count(names, name) > 0; }
 
@@ -275,11 +281,9 @@ void add_peer_command(CLI::App& program) {
       throw CLI::RequiredError("--data");
     }
     if (has_left(settings->data) && !settings->rejoin) {
-      fmt::print(stderr,
-                 "mosaic: the peer in {} has left its network. To join again, start it with --rejoin, or delete the "
-                 "file `left` there\n",
-                 settings->data.string());
-      throw CLI::RuntimeError(kHasLeftExitCode);
+      exit_with(kHasLeftExitCode, fmt::format("the peer in {} has left its network. To join again, start it with "
+                                              "--rejoin, or delete the file `left` there",
+                                              settings->data.string()));
     }
     settings->kept = options_given(*command, from_config_file);
     settings->has_config_file = !config->empty();
@@ -290,8 +294,9 @@ void add_peer_command(CLI::App& program) {
     try {
       run_peer(*settings);
     } catch (const RunsElsewhere& error) {
-      fmt::print(stderr, "mosaic: {}\n", error.what());
-      throw CLI::RuntimeError(kRunsElsewhereExitCode);
+      exit_with(kRunsElsewhereExitCode, error.what());
+    } catch (const dht::TooOld& error) {
+      exit_with(kTooOldExitCode, error.what());
     }
   });
 }

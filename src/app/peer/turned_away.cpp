@@ -1,6 +1,7 @@
 #include "app/peer/turned_away.h"
 
 #include "dht/consensus/lineage.h"
+#include "dht/upgrade/gate.h"
 #include "search/forks/rejoin.h"
 
 namespace mosaic::app {
@@ -24,7 +25,7 @@ Task<> RefusalWatch::watch(std::vector<Address> contacts, bool may_rejoin) {
     has_begun_rejoining_ =
         co_await search::begin_rejoining_if_refused(&runtime, &node_.rpc(), &node_.dht(), std::move(contacts));
   }
-  while (!has_begun_rejoining_ && !node_.dht().lineage().is_outcast()) {
+  while (!has_begun_rejoining_ && !node_.dht().lineage().is_outcast() && !node_.dht().gate().why_ended()) {
     co_await Sleep(runtime.clock, 1s, kSlackOfChores);
   }
   process_.stop();

@@ -8,7 +8,8 @@
 
 namespace mosaic::app {
 
-// Stops the process once the folder is an outcast. With `--rejoin` it stops it once the invite's network has refused.
+// Stops the process once the folder is an outcast, or the release is too old. With `--rejoin` it stops it once the
+// invite's network has refused.
 class RefusalWatch {
  public:
   RefusalWatch(real::Process& process, search::Node& node, std::vector<Address> contacts, bool may_rejoin);

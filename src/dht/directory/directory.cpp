@@ -45,10 +45,10 @@ bool is_likely_to_pass(std::span<const PeerId> gossiped, std::span<const PeerId>
 }  // namespace
 
 Directory::Directory(Runtime& runtime, transport::Rpc& rpc, Gossip& gossip, const PeerInfo& self,
-                     std::vector<Address> contacts, bool client_only)
+                     std::vector<Address> contacts, bool client_only, Level level)
     : clock_(runtime.clock),
       rpc_(rpc),
-      peers_(runtime, gossip, self, client_only, [this] { addresses_.save_soon(); }),
+      peers_(runtime, gossip, self, level, client_only, [this] { addresses_.save_soon(); }),
       routes_(gossip),
       addresses_(runtime, peers_, std::move(contacts)) {
   rpc.serve(kFindRouteMethod, [this](const transport::Request& request) {
@@ -189,10 +189,11 @@ bool Directory::is_out(PeerId id) const {
   return row != nullptr && row->is_out();
 }
 
-std::vector<Directory::ListedPeer> Directory::list_peers(PeerId from, size_t count) const {
+std::vector<Directory::ListedPeer> Directory::list_peers(PeerId from, size_t count,
+                                                         const std::function<bool(const PeerRow&)>& is_wanted) const {
   std::vector<ListedPeer> listed;
   peers_.rows().ascend({static_cast<uint64_t>(from), 0}, [&](const PeerRow& row) {
-    if (listed.size() < count && (row.alive() || row.gone())) {
+    if (listed.size() < count && (row.alive() || row.gone()) && (!is_wanted || is_wanted(row))) {
       listed.push_back({row.info, row.gone()});
     }
     return listed.size() < count;

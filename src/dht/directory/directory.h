@@ -21,7 +21,7 @@ class Directory {
 
   // Starts the gossip, which knocks at `contacts` and at the addresses that an earlier run left on disk.
   Directory(Runtime& runtime, transport::Rpc& rpc, Gossip& gossip, const PeerInfo& self, std::vector<Address> contacts,
-            bool client_only);
+            bool client_only, Level level = Release().highest);
 
   const PeerInfo& self() const { return peers_.self(); }
 
@@ -74,7 +74,8 @@ class Directory {
   std::vector<PeerInfo> remembered_peers() const { return addresses_.remembered_peers(); }
 
   // For the network view: up to `count` peers in ring order, starting at `from`.
-  std::vector<ListedPeer> list_peers(PeerId from, size_t count) const;
+  std::vector<ListedPeer> list_peers(PeerId from, size_t count,
+                                     const std::function<bool(const PeerRow&)>& is_wanted = nullptr) const;
 
   // For readers that cannot afford the copies that `route` makes.
   const PeerTable& peers() const { return peers_; }

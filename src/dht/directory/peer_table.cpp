@@ -1,6 +1,7 @@
 #include "dht/directory/peer_table.h"
 
 #include <algorithm>
+#include <numeric>
 #include <tuple>
 #include <utility>
 
@@ -38,14 +39,25 @@ uint8_t flags_of(const PeerRow& row) {
          (is.owes_records ? kOwesRecords : 0);
 }
 
-// In the order of a fact, which ends with the flags.
+// In the order of a fact, before its flags.
 auto fields_of(auto& row) {
   auto& peer = row.info;
   return std::tie(peer.id, peer.incarnation, peer.address.host, peer.address.port, peer.machine, peer.region,
                   row.stamp);
 }
 
-std::optional<PeerRow> parse(std::string_view fact, uint32_t age_seconds) {
+std::string_view tail_of(const PeerRow& row) { return row.tail ? row.tail->bytes : std::string_view(); }
+
+auto rank(const PeerRow& row) {
+  return std::tuple(row.stamp, row.info.incarnation, row.info.address, row.info.machine, row.info.region, row.gone(),
+                    flags_of(row), row.level, tail_of(row));
+}
+
+Key place_of(const PeerRow& row) { return Key{static_cast<uint64_t>(row.info.id)}; }
+
+}  // namespace
+
+std::optional<PeerRow> PeerRow::parse(std::string_view fact, uint32_t age_seconds) {
   ByteReader reader(fact);
   PeerRow row;
   std::apply([&]<typename... Field>(Field&... field) { ((field = reader.read<Field>()), ...); }, fields_of(row));
@@ -53,32 +65,37 @@ std::optional<PeerRow> parse(std::string_view fact, uint32_t age_seconds) {
   row.gone_at = has(kGone) ? age_seconds + 1 : 0;
   row.condition = {has(kSlow),        has(kFull),    has(kStalled),    has(kLeaving),
                    has(kUnreachable), has(kMending), has(kOwesRecords)};
-  return reader.ok() && reader.done() ? std::optional(row) : std::nullopt;
+  row.level = reader.read<Level>();
+  if (!reader.ok() || reader.rest().size() > FactTail::kMaxBytes) {
+    return std::nullopt;
+  }
+  if (!reader.done()) {
+    row.tail = new FactTail(reader.rest());
+  }
+  return row;
 }
-
-auto rank(const PeerRow& row) {
-  return std::tuple(row.stamp, row.info.incarnation, row.info.address, row.info.machine, row.info.region, row.gone(),
-                    flags_of(row));
-}
-
-Key place_of(const PeerRow& row) { return Key{static_cast<uint64_t>(row.info.id)}; }
-
-}  // namespace
 
 std::string PeerRow::fact() const {
   std::string out;
   out.reserve(sizeof(PeerRow));
   std::apply([&](const auto&... field) { (append(out, field), ...); }, fields_of(*this));
   append(out, flags_of(*this));
+  append(out, level);
+  out += tail_of(*this);
   return out;
 }
 
-PeerTable::PeerTable(Runtime& runtime, Gossip& gossip, const PeerInfo& self, bool client_only,
+PeerTable::PeerTable(Runtime& runtime, Gossip& gossip, const PeerInfo& self, Level level, bool client_only,
                      std::function<void()> on_change)
-    : runtime_(runtime), gossip_(gossip), self_(self), client_only_(client_only), started_(runtime.clock.now()) {
+    : runtime_(runtime),
+      gossip_(gossip),
+      self_(self),
+      level_(level),
+      client_only_(client_only),
+      started_(runtime.clock.now()) {
   gossip.add_topic(TopicId::peers, *this);
   if (!client_only) {
-    store({.info = self, .stamp = 1});
+    store({.info = self, .stamp = 1, .level = level});
   }
   on_change_ = std::move(on_change);
 }
@@ -86,7 +103,7 @@ PeerTable::PeerTable(Runtime& runtime, Gossip& gossip, const PeerInfo& self, boo
 uint32_t PeerTable::age_seconds() const { return static_cast<uint32_t>((runtime_.clock.now() - started_) / 1s); }
 
 void PeerTable::merge(std::string_view fact) {
-  if (const std::optional<PeerRow> claim = parse(fact, age_seconds())) {
+  if (const std::optional<PeerRow> claim = PeerRow::parse(fact, age_seconds())) {
     consider(*claim);
   }
 }
@@ -131,6 +148,7 @@ void PeerTable::dispute(PeerId id) {
 
 void PeerTable::store(const PeerRow& row) {
   if (const PeerRow* old = find(row.info.id); old != nullptr && old->alive()) {
+    --alive_at_level_[old->level];
     gossip_.removed(TopicId::peers, place_of(*old), old->fact());
     count_out(old->info);
     owing_records_.erase(row.info.id);
@@ -144,6 +162,7 @@ void PeerTable::store(const PeerRow& row) {
   if (row.gone()) {
     gossip_.announce(TopicId::peers, place_of(row), row.fact());
   } else if (row.alive()) {
+    ++alive_at_level_[row.level];
     gossip_.added(TopicId::peers, place_of(row), row.fact());
     count_in(row.info);
     if (row.condition.owes_records) {
@@ -164,6 +183,11 @@ void PeerTable::store(const PeerRow& row) {
 bool PeerTable::has_mass_outage() const {
   const size_t bearable = std::max(kFewLost, alive_ / kPeersForEachLost);
   return losses_.size() > bearable && runtime_.clock.now() < losses_[bearable].at + kOutageMemory;
+}
+
+size_t PeerTable::count_from(Level level) const {
+  return std::accumulate(alive_at_level_.lower_bound(level), alive_at_level_.end(), size_t{0},
+                         [](size_t sum, const auto& entry) { return sum + entry.second; });
 }
 
 void PeerTable::count_in(const PeerInfo& peer) {
@@ -244,13 +268,18 @@ void PeerTable::report_gone(const PeerInfo& peer) {
     store({row->info,
            row->stamp,
            age_seconds() + 1,
-           {.leaving = is_self, .unreachable = is_self && row->condition.unreachable}});
+           {.leaving = is_self, .unreachable = is_self && row->condition.unreachable},
+           row->level,
+           row->tail});
   }
 }
 
 void PeerTable::report_staying() {
   if (const PeerRow* row = find(self_.id); !client_only_ && row->gone()) {
-    store({.info = self_, .stamp = row->stamp + 1, .condition = {.unreachable = row->condition.unreachable}});
+    store({.info = self_,
+           .stamp = row->stamp + 1,
+           .condition = {.unreachable = row->condition.unreachable},
+           .level = level_});
   }
 }
 

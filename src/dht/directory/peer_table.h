@@ -1,9 +1,12 @@
 #pragma once
 
+#include <boost/smart_ptr/intrusive_ptr.hpp>
+#include <boost/smart_ptr/intrusive_ref_counter.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <deque>
 #include <functional>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -13,6 +16,7 @@
 #include "dht/directory/ring_table.h"
 #include "dht/gossip/gossip.h"
 #include "dht/peer_info.h"
+#include "dht/release.h"
 #include "runtime/runtime.h"
 
 namespace mosaic::dht {
@@ -35,14 +39,31 @@ struct Condition {
   bool operator==(const Condition&) const = default;
 };
 
+// The fields that a later release has added to a peer's fact. They are passed on, or digests would never agree.
+struct FactTail : boost::intrusive_ref_counter<FactTail, boost::thread_unsafe_counter> {
+  static constexpr size_t kMaxBytes = 512;
+
+  explicit FactTail(std::string_view given) : bytes(given) {}
+
+  std::string bytes;
+};
+
 struct PeerRow {
-  PeerInfo info;
+  // The next field uses its padding.
+  [[no_unique_address]] PeerInfo info;
   // Orders the claims about one peer. Only the peer itself raises it, to contradict one that is out of date, so it
   // rests on neither a disk nor a calendar. Zero marks hearsay.
   uint32_t stamp = 0;
   // Zero unless the peer is gone. Otherwise one more than the table's age, in seconds, when it heard.
   uint32_t gone_at = 0;
   Condition condition{};
+  // The highest that the run speaks.
+  Level level = 0;
+  // Null if there is none.
+  boost::intrusive_ptr<const FactTail> tail{};
+
+  // Nothing if it is malformed. `age_seconds` is the table's.
+  static std::optional<PeerRow> parse(std::string_view fact, uint32_t age_seconds);
 
   bool gone() const { return gone_at != 0; }
   // By its own word. Hearsay may come from a configuration that lay on a disk for months, so it only gives an address.
@@ -64,7 +85,8 @@ class PeerTable : public Topic {
     size_t claims = 0;
   };
 
-  PeerTable(Runtime& runtime, Gossip& gossip, const PeerInfo& self, bool client_only, std::function<void()> on_change);
+  PeerTable(Runtime& runtime, Gossip& gossip, const PeerInfo& self, Level level, bool client_only,
+            std::function<void()> on_change);
 
   void merge(std::string_view fact) override;
   void scan(Range places, const Visitor& visit) const override;
@@ -97,6 +119,8 @@ class PeerTable : public Topic {
 
   // These leave out peers that are not alive.
   size_t count() const { return alive_; }
+  // Those whose highest level is this or a later one.
+  size_t count_from(Level level) const;
   std::vector<PeerInfo> near(Key key, size_t count) const;
   std::vector<PeerInfo> sample(size_t count) const;
   const std::set<PeerId>& owing_records() const { return owing_records_; }
@@ -141,11 +165,13 @@ class PeerTable : public Topic {
   Runtime& runtime_;
   Gossip& gossip_;
   const PeerInfo self_;
+  const Level level_;
   const bool client_only_;
   const Time started_;
   std::function<void()> on_change_;
   RingTable<PeerRow> rows_;
   size_t alive_ = 0;
+  std::map<Level, size_t> alive_at_level_;
   // When the latest peers went without leaving, newest first, and just enough of them to tell a mass outage.
   std::deque<Loss> losses_;
   boost::unordered_flat_map<uint32_t, Machine> machines_;

@@ -131,7 +131,7 @@ std::vector<PeerInfo> load_roster(Disk& disk) {
   return roster;
 }
 
-Task<> found_with(Context& context, Replicas& replicas, std::vector<PeerInfo> roster) {
+Task<> found_with(Context& context, Replicas& replicas, OpenLevel& level, std::vector<PeerInfo> roster) {
   Disk& disk = context.runtime.disk;
   const size_t wanted = std::max(context.options.founding_peers, kMinCopies);
   const auto may_found = [&] {
@@ -155,6 +155,8 @@ Task<> found_with(Context& context, Replicas& replicas, std::vector<PeerInfo> ro
     context.runtime.log.info(fmt::format("founding the network with {} peers", roster.size()));
     replicas.lineage().confirm();
   }
+  const transport::LevelStamp own = level.stamp();
+  level.raise_to(context.directory.peers().count_from(own.highest) >= roster.size() ? own.highest : own.lowest);
   // A run's incarnation is random, and a founding that starts over must give the same root.
   replicas.lineage().found(static_cast<uint64_t>(roster.front().incarnation));
   co_await tell_members(context, replicas, std::move(roster));
@@ -164,8 +166,8 @@ Task<> found_with(Context& context, Replicas& replicas, std::vector<PeerInfo> ro
 }  // namespace
 
 // No coroutine, so that a roster which cannot be read fails the start.
-Task<> found_network(Context& context, Replicas& replicas) {
-  return found_with(context, replicas, load_roster(context.runtime.disk));
+Task<> found_network(Context& context, Replicas& replicas, OpenLevel& level) {
+  return found_with(context, replicas, level, load_roster(context.runtime.disk));
 }
 
 }  // namespace mosaic::dht

@@ -1,0 +1,99 @@
+#include "dht/upgrade/open_level.h"
+
+#include <fmt/core.h>
+
+#include "runtime/bytes.h"
+#include "transport/versions.h"
+
+namespace mosaic::dht {
+namespace {
+
+// The level, and then the name of the release that noted it. No release may change this format.
+constexpr std::string_view kNote = "level";
+constexpr Duration kRetryDelay = 1s;
+constexpr Duration kWarningInterval = 1min;
+
+std::string_view fault_of(transport::LevelStamp stamp, Level open) { return stamp.highest < open ? "old" : "new"; }
+
+}  // namespace
+
+OpenLevel::OpenLevel(Runtime& runtime, transport::Rpc& rpc, Store& store, Release release)
+    : runtime_(runtime), rpc_(rpc), store_(store), release_(std::move(release)) {
+  if (const auto note = store.notes().find(kNote); note != store.notes().end()) {
+    ByteReader reader(note->second);
+    noted_ = durable_ = reader.read<Level>();
+    if (durable_ > release_.highest) {
+      throw TooOld(describe_own_need(durable_, reader.rest()));
+    }
+  }
+  rpc.check_levels(this);
+}
+
+// The store keeps its changes in order, so no entry that a frame of the new level brings can outlive the note.
+void OpenLevel::raise_to(Level level) {
+  if (level <= noted_) {
+    return;
+  }
+  store_.put_note(kNote, std::string(bytes_of(level)) + release_.name);
+  if (std::exchange(noted_, level) == durable_) {
+    syncing_.spawn(make_durable());
+  }
+}
+
+Task<> OpenLevel::make_durable() {
+  while (durable_ < noted_) {
+    const Level level = noted_;
+    if (co_await store_.sync()) {
+      durable_ = level;
+      runtime_.log.info(fmt::format("the network is now at level {}", level));
+    } else {
+      co_await Sleep(runtime_.clock, kRetryDelay);
+    }
+  }
+}
+
+bool OpenLevel::admits(transport::LevelStamp other) {
+  const Level open = std::max(noted_, other.open);
+  if (!stamp().speaks(open)) {
+    return false;
+  }
+  raise_to(open);
+  return other.speaks(open);
+}
+
+void OpenLevel::hear_refusal(Address from, transport::LevelStamp other, std::string_view release) {
+  // The other peer may only have had to hear of the level.
+  if (admits(other)) {
+    return;
+  }
+  const Level open = std::max(noted_, other.open);
+  last_refusal_ = stamp().speaks(open)
+                      ? fmt::format(
+                            "The peer at {} runs Mosaic {}, which is too {} for this network. It needs a "
+                            "version that speaks level {}, such as {}.",
+                            from.text(), release, fault_of(other, open), open, release_.name)
+                      : describe_own_need(open, other.speaks(open) ? release : "");
+  const Time now = runtime_.clock.now();
+  refusal_counts_until_ = now + transport::Versions::kMemory;
+  if (open > release_.highest) {
+    why_too_old_ = last_refusal_;
+  } else if (now >= next_warning_) {
+    next_warning_ = now + kWarningInterval;
+    runtime_.log.warn(last_refusal_);
+  }
+}
+
+std::optional<std::string> OpenLevel::mismatch() const {
+  return runtime_.clock.now() < refusal_counts_until_ ? std::optional(last_refusal_) : std::nullopt;
+}
+
+std::string OpenLevel::describe_own_need(Level open, std::string_view example) const {
+  return fmt::format(
+      "This version of Mosaic, {}, is too {} for its network. It needs one that speaks level {}{}{}. {}", release_.name,
+      fault_of(stamp(), open), open, example.empty() ? "" : ", such as ", example,
+      open > release_.highest
+          ? "Install that, and start the peer again on the same folder."
+          : fmt::format("Otherwise the peer waits until the network has opened level {}.", release_.lowest));
+}
+
+}  // namespace mosaic::dht
