@@ -128,6 +128,12 @@ TEST(Teams, ARestartOfAllInAHandOverLeavesNoSurplusHolders) {
   }
   network.settle();
   network.world.run_for(10s);
+  // Teams are being made whole again, and such a move has up to eight holders for a tenth of a second.
+  const Time limit = network.world.now() + 2s;
+  for (uint64_t before = 0; std::exchange(before, epochs_decided(network)) != epochs_decided(network);) {
+    ASSERT_LT(network.world.now(), limit);
+    network.world.run_for(200ms);
+  }
   for (const TestPeer& peer : network.peers) {
     for (const RangeStatus& range : held_by(peer)) {
       ASSERT_EQ(range.serving.size(), kHolders);
