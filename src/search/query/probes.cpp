@@ -2,8 +2,7 @@
 
 #include <algorithm>
 #include <boost/container/flat_set.hpp>
-
-#include "vision/centres.h"
+#include <numeric>
 
 namespace mosaic::search {
 namespace {
@@ -18,9 +17,14 @@ constexpr size_t kTellingHits = 5;
 }  // namespace
 
 ProbeSamples::ProbeSamples(std::span<const Findings> findings, std::span<const vision::Code> codes) : codes_(codes) {
+  constexpr uint16_t kAlone = vision::kMaxDistance;
+  std::vector<uint16_t> distances(codes.size());
   for (const Findings& found : findings) {
     if (found.is_all_near()) {
-      lookups_.push_back({&found, vision::nearest_two(codes[found.descriptor], codes).second.distance});
+      vision::distances(codes[found.descriptor], codes, distances);
+      distances[found.descriptor] = kAlone;
+      lookups_.push_back({&found, std::reduce(distances.begin(), distances.end(), kAlone,
+                                              [](uint16_t a, uint16_t b) { return std::min(a, b); })});
     }
   }
   std::ranges::stable_sort(lookups_, std::greater(), [](const FullLookup& lookup) {

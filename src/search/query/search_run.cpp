@@ -137,10 +137,7 @@ Task<> SearchRun::run(Round round, Time deadline) {
   flight_ = std::make_unique<Flight>(*this, deadline);
   if (!round.lookups.empty()) {
     flight_->session.when_nearly_done([this] { send_ahead(); });
-    flight_->session.when_late([this] {
-      flight_->is_late = true;
-      send_ahead();
-    });
+    flight_->session.when_late([this] { send_ahead(); });
   }
   send(round);
   co_await flight_->session.finish();
@@ -189,7 +186,7 @@ void SearchRun::send_ahead() {
   }
   send({.records = shortlist_.worth_reading(candidates(), findings_)});
   const bool has_all = flight_->lookups_ended == flight_->owners.size();
-  if ((has_all || flight_->is_late) && !shortlist_.expects_enough(candidates())) {
+  if (!shortlist_.expects_enough(candidates())) {
     send({.lookups = has_all ? shortlist_.worth_widening(findings_) : std::vector<size_t>(),
           .probes = shortlist_.take_probes(findings_)});
   }

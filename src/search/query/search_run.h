@@ -5,7 +5,7 @@
 // more hits for lookups that those fill. Further rounds follow only what the verdicts reveal.
 //
 // A candidate that is obvious early is read at once, so that a slow lookup and the read overlap. In a large network so
-// are all that look worth reading, when only a few lookups are left.
+// are the other candidates and the probes, when only a few lookups are left.
 #pragma once
 
 #include <cstdint>
@@ -79,8 +79,6 @@ class SearchRun {
     // For each of those its position in `findings_`, or kOfTwins. A descriptor may ask several words.
     std::vector<size_t> owners;
     size_t lookups_ended = 0;
-    // The last few lookups have been hedged. Probes that waited for them would take a third round.
-    bool is_late = false;
     // Reads that are added later might not be answered by the deadline.
     Time takes_more_until;
   };

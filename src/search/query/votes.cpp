@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/sort/pdqsort/pdqsort.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <numeric>
 #include <ranges>
 #include <tuple>
 
@@ -43,7 +44,24 @@ float nearness(uint16_t distance, float limit) {
   return own < limit ? 1 - (own / limit) : 0;
 }
 
-// Sorted by image.
+// A counting sort, by each image's first vote.
+std::vector<Vote> grouped_by_image(std::span<const Vote> votes) {
+  boost::unordered_flat_map<dht::Key, uint32_t, std::hash<dht::Key>> group_of(votes.size());
+  std::vector<uint32_t> groups(votes.size());
+  std::vector<uint32_t> ends(votes.size());
+  for (size_t i = 0; i < votes.size(); ++i) {
+    groups[i] = group_of.try_emplace(votes[i].image, i).first->second;
+    ++ends[groups[i]];
+  }
+  std::partial_sum(ends.begin(), ends.end(), ends.begin());
+  std::vector<Vote> grouped(votes.size());
+  for (size_t i = 0; i < votes.size(); ++i) {
+    grouped[--ends[groups[i]]] = votes[i];
+  }
+  return grouped;
+}
+
+// Those of one image lie together.
 std::vector<Vote> collect_votes(std::span<const Findings> findings) {
   std::vector<Vote> votes;
   votes.reserve(findings.size() * 4);
@@ -65,9 +83,7 @@ std::vector<Vote> collect_votes(std::span<const Findings> findings) {
                        .keypoint = hit.keypoint});
     }
   }
-  boost::sort::pdqsort_branchless(votes.begin(), votes.end(),
-                                  [](const Vote& a, const Vote& b) { return a.image < b.image; });
-  return votes;
+  return grouped_by_image(votes);
 }
 
 // Of one image's votes, the strongest for each stored descriptor, so that a repeated texture counts once.

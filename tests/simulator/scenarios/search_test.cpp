@@ -481,7 +481,6 @@ class SearchingFromAfar : public Searching {
 
   SearchingFromAfar() : Searching(16) {}
 
-  // In units of a read that follows no other, whatever a holder must do before it answers one.
   void expect_two_rounds(const search::Query& query, size_t results) {
     simulation.require_settling();
     simulation.world.fabric().set_links([](Address, Address) { return simulated::Link{.delay = kRoundTrip / 2}; });
@@ -489,12 +488,10 @@ class SearchingFromAfar : public Searching {
     for (size_t via = 0; via < 8; ++via) {
       const Clock& clock = simulation.cluster.peer(via).host.clock();
       const Time began = clock.now();
-      EXPECT_TRUE(ask(fresh(100), {}, via)->results.empty());
-      const Duration round = clock.now() - began;
       const SearchAnswer answer = *ask(query, via);
       EXPECT_FALSE(answer.partial());
       EXPECT_EQ(answer.results.size(), results);
-      EXPECT_LT(clock.now() - began - round, round * 5 / 2) << via;
+      EXPECT_LT(clock.now() - began, kRoundTrip * 5 / 2) << via;
     }
   }
 
@@ -510,9 +507,10 @@ class SearchingFromAfar : public Searching {
 
 TEST_F(SearchingFromAfar, ProbesTravelWithTheCandidates) {
   const Descriptors texture = common_texture();
-  publish(copy_of(original));
+  // Too blurred to be obvious from the asker's own lists.
+  publish(vision::edited(original, 18, 0, random));
   expect_two_rounds({.image = vision::Features{.descriptors = vision::joined(original, texture)},
-                     .options = {.max_words = 180, .min_score = 0.5}},
+                     .options = {.max_words = 180, .min_score = 0.3}},
                     1);
   EXPECT_GE(node(2).searcher().candidates_read(), 3);
 }
