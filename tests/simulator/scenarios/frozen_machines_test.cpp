@@ -27,7 +27,10 @@ std::ostream& operator<<(std::ostream& out, const Layout& layout) {
 class FrozenMachines : public ::testing::TestWithParam<Layout> {
  protected:
   FrozenMachines()
-      : simulation(1, {.peers = GetParam().peers, .machines = GetParam().machines, .regions = GetParam().regions}) {
+      : simulation(1, {.peers = GetParam().peers,
+                       .machines = GetParam().machines,
+                       .regions = GetParam().regions,
+                       .index = {.split_at = 3 * kImages * kSmallPicture / 2}}) {
     simulation.require_settling();
     old_images = publish_new_images(simulation, kImages);
     simulation.run_for(15s);
@@ -59,7 +62,10 @@ class FrozenMachines : public ::testing::TestWithParam<Layout> {
     simulation.run_for(3s);
   }
 
+  // Frozen holders are dropped first, so that no posting waits in their sockets.
   void split_the_first_word(Peer& peer) {
+    simulation.run_for(10s);
+    ASSERT_TRUE(peer.node->index().vocabulary().retirements().empty());
     for (size_t left = kImages; left > 0; --left) {
       (void)simulation.users.publish(peer, simulation.users.new_image());
     }
