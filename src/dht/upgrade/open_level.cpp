@@ -57,6 +57,7 @@ bool OpenLevel::admits(transport::LevelStamp other) {
   if (!stamp().speaks(open)) {
     return false;
   }
+  heard_ = std::max(heard_, other.open);
   raise_to(open);
   return other.speaks(open);
 }

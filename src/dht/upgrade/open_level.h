@@ -23,7 +23,9 @@ class OpenLevel final : public transport::LevelCheck {
   // For the operator, once the network has left this release behind. That is final.
   const std::optional<std::string>& why_too_old() const { return why_too_old_; }
 
-  transport::LevelStamp stamp() const override { return {durable_, release_.lowest, release_.highest}; }
+  transport::LevelStamp stamp() const override {
+    return {std::max(durable_, heard_), release_.lowest, release_.highest};
+  }
   std::string_view release() const override { return release_.name; }
   bool admits(transport::LevelStamp other) override;
   void hear_refusal(Address from, transport::LevelStamp other, std::string_view release) override;
@@ -40,6 +42,8 @@ class OpenLevel final : public transport::LevelCheck {
   const Release release_;
   Level noted_ = kFirstLevel;
   Level durable_ = kFirstLevel;
+  // It is durable at another peer. Frames tell it at once, since they may pass on what that peer wrote.
+  Level heard_ = kFirstLevel;
   std::optional<std::string> why_too_old_;
   std::string last_refusal_;
   Time refusal_counts_until_ = Time::min();

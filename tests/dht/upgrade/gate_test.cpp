@@ -112,6 +112,40 @@ TEST(Gate, StaysShutWhereAllWhoAreLeftHaveUpgradedButLackTheData) {
   EXPECT_EQ(network.count_at(kLevel), 3);
 }
 
+TEST(Gate, OpensBesideOneStragglerInAHundredWhoseRangesCarryOn) {
+  Upgrading network(100, 25);
+  network.put_many(200);
+  for (size_t i = 0; i < 99; ++i) {
+    Upgrading::install(network.peers[i], kNext);
+    network.world.run_for(200ms);
+  }
+  network.settle();
+  network.world.run_for(10s);
+  ASSERT_EQ(network.open_at(network.peers[0]), std::nullopt);
+  TestPeer& straggler = network.peers.back();
+  ASSERT_TRUE(network.world.run_until([&] { return straggler.dht().gate().why_ended().has_value(); }, 5s));
+  straggler.kill();
+  network.put_many(100);
+  network.expect_nothing_lost();
+  network.settle();
+  EXPECT_EQ(network.count_at(kNext.highest), 99);
+}
+
+TEST(Gate, FindsOneShortRangeAmongThousands) {
+  constexpr uint8_t kDepth = 12;
+  Upgrading network(4);
+  network.roll(4, kNext);
+  Directory& directory = network.peers[0].dht().directory();
+  Route route{.epoch = 1000, .holders = directory.random_peers(4)};
+  for (uint64_t i = 0; i < uint64_t{1} << kDepth; ++i) {
+    route.range = {Key{i << (64 - kDepth)}, kDepth};
+    directory.learn(route);
+  }
+  EXPECT_EQ(network.world.run(network.peers[0].dht().gate().obstacle()), std::nullopt);
+  directory.learn({route.range, route.epoch + 1, directory.random_peers(2)});
+  EXPECT_TRUE(says(network.open_at(network.peers[0]), route.range.text()));
+}
+
 TEST(Gate, IsNotOpenedByAClient) {
   Upgrading network(4);
   network.roll(4, kNext);
@@ -121,7 +155,7 @@ TEST(Gate, IsNotOpenedByAClient) {
   EXPECT_TRUE(says(network.open_at(client), "Only a holder"));
 }
 
-TEST(OpenLevel, ShutsOutAnOldPeerThatWasOffAndAnOldClient) {
+TEST(OpenLevel, ShutsOutOldPeersThatWereOffOrAreClientsOrNewcomers) {
   Upgrading network(6);
   TestPeer& off = network.peers.back();
   off.kill();
@@ -131,9 +165,12 @@ TEST(OpenLevel, ShutsOutAnOldPeerThatWasOffAndAnOldClient) {
   ASSERT_EQ(network.open_at(network.peers[0]), std::nullopt);
   network.world.run_for(3s);
   off.start();
+  TestPeer& newcomer = network.add();
+  newcomer.options.contacts = {network.peers[0].host.address()};
+  Upgrading::install(newcomer, kThis);
   network.world.run_for(5s);
   EXPECT_EQ(network.peers[0].dht().directory().peer_count(), 5);
-  for (TestPeer* old : {&off, &client}) {
+  for (TestPeer* old : {&off, &client, &newcomer}) {
     EXPECT_TRUE(says(old->dht().gate().why_ended(), "too old"));
     EXPECT_TRUE(says(old->dht().gate().why_ended(), "such as next"));
     EXPECT_FALSE(network.put(*old, Key{1}, "old"));
@@ -164,6 +201,18 @@ TEST(OpenLevel, IsNeitherUsedNorSpreadUntilItIsDurable) {
   network.peers[0].running->store.fails_syncs = false;
   network.world.run_for(5s);
   EXPECT_EQ(network.count_at(kNext.highest), 4);
+}
+
+TEST(OpenLevel, IsPassedOnWithWhateverAPeerPassesOnEvenIfItsDiskLags) {
+  Upgrading network(4);
+  network.roll(4, kNext);
+  network.peers[1].running->store.sync_time = [] { return 1min; };
+  network.world.fabric().partition({network.peers[0].host.address()},
+                                   {network.peers[2].host.address(), network.peers[3].host.address()});
+  ASSERT_EQ(network.open_at(network.peers[0]), std::nullopt);
+  network.world.run_for(5s);
+  EXPECT_EQ(network.peers[1].dht().level(), kLevel);
+  EXPECT_EQ(network.count_at(kNext.highest), 3);
 }
 
 TEST(OpenLevel, KeepsAPeerThatIsTooNewWaitingUntilItsLevelOpens) {
