@@ -14,7 +14,18 @@ INCLUDE = re.compile(r'\s*(?:#\s*include|import)\s*"([^"]+/[^"]+)"')
 # The folders of a layer, lowest first. The files directly in a layer are its shared types and its facade, and have no
 # place in the order.
 FOLDERS = {
-    "dht": ["flow", "gossip", "directory", "upgrade", "reads", "liveness", "consensus", "replication", "placement", "recovery"],
+    "dht": [
+        "flow",
+        "gossip",
+        "directory",
+        "upgrade",
+        "reads",
+        "liveness",
+        "consensus",
+        "replication",
+        "placement",
+        "recovery",
+    ],
     "index": ["vocabulary", "postings", "upkeep"],
     "search": ["records", "notes", "archive", "query", "forks"],
     "tools": ["cluster", "load"],

@@ -113,7 +113,7 @@ std::string describe_upgrade(const Json& upgrade) {
                         shown(peer.value("version", Json(peer.at("gone") == true ? "(off)" : "(silent)"))),
                         shown(peer.value("machine", Json(""))));
   }
-  return text + (upgrade.at("next") == "" ? "" : "and more, which GET /v1/upgrade lists\n");
+  return text + (upgrade.value("next", "").empty() ? "" : "and more, which GET /v1/upgrade lists\n");
 }
 
 bool is_whole_vocabulary(std::string_view file) {
