@@ -30,6 +30,8 @@ int run(int argc, char** argv) {
       {"kill_keeper", [](SearchedNetwork& network) { network.keeper(0).kill(); }},
       {"slow_keeper", [](SearchedNetwork& network) { network.keeper(1).host.line().set_quality({.delay = 125ms}); }},
       {"move_keeper", [](SearchedNetwork& network) { network.move_away_from(network.keeper(0)); }},
+      {"kill_relay", [](SearchedNetwork& network) { network.upper_relay().kill(); }},
+      {"slow_relay", [](SearchedNetwork& network) { network.upper_relay().host.line().set_quality({.delay = 125ms}); }},
       {"kill_peer", [](SearchedNetwork& network) { network.any_peer().kill(); }},
       {"move_peer",
        [](SearchedNetwork& network) { network.move_away_from(network.victim(network.any_peer().dht().self())); }},

@@ -494,7 +494,7 @@ void ReadRun::on_reply(uint32_t index, Incarnation from, std::string_view reply)
 
 void ReadRun::take_reply(uint32_t index, Incarnation from, std::string_view reply) {
   attempts_[index].due = Time::max();
-  std::erase(silent_, index);
+  std::erase_if(silent_, [&](uint32_t late) { return attempts_[late].holder == attempts_[index].holder; });
   const std::optional<ProofRun::StageNumber> stage = attempts_[index].stage;
   const TimeNote note = stage ? take_time_note(reply) : TimeNote{};
   keys_answered_.clear();

@@ -147,7 +147,7 @@ class ReadRun : public std::enable_shared_from_this<ReadRun> {
   std::vector<Volley> volleys_;
   // The first tries that have been given up on since the last dispatch.
   std::vector<uint32_t> late_;
-  // The attempts that were late, and have still not been answered.
+  // The attempts that were late, and whose holders have answered nothing since.
   std::vector<uint32_t> silent_;
   // Of the reply that is being taken.
   std::vector<Key> keys_answered_;

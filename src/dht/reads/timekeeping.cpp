@@ -29,6 +29,11 @@ constexpr Duration kFarthestRelay = 400ms;
 // Others may tell a later time than this peer does, and a confirmation now is quicker than one afterwards.
 constexpr Duration kLeastLeaseLeft = 100ms;
 
+// How many of the first bits of their ids the peers below one relay of the lowest level share.
+int group_bits(const Directory& directory) {
+  return static_cast<int>(std::bit_width(directory.peer_count() / kMostPeersInGroup));
+}
+
 Duration read_span(ByteReader& reader) { return Duration(reader.read<uint32_t>()); }
 
 void append_span(std::string& out, Duration span) {
@@ -80,6 +85,12 @@ std::optional<PeerInfo> Timekeeping::keeper(const Directory& directory, size_t w
   return which == 0 ? holders.front() : holders.back();
 }
 
+std::vector<PeerInfo> Timekeeping::relays(const Directory& directory, Level level) {
+  const int bits = level == kDeepestLevel ? group_bits(directory) : std::min(group_bits(directory), kMostBitsOfUpperGroup);
+  const Range group = Range::around(Key{static_cast<uint64_t>(directory.self().id)}, static_cast<uint8_t>(bits));
+  return directory.route(group.upper_half().first).value_or(Route{}).holders;
+}
+
 void Timekeeping::begin_polling() {
   if (polling_.size() == 0) {
     polling_.spawn(poll_forever());
@@ -102,10 +113,6 @@ bool Timekeeping::can_prove(Time leased_at) const {
   });
 }
 
-int Timekeeping::group_bits() const {
-  return static_cast<int>(std::bit_width(directory_.peer_count() / kMostPeersInGroup));
-}
-
 Duration Timekeeping::wait_for_keeper() const {
   return kWaitForKeeper + std::min(2 * rpc_.congestion(), kWaitForKeeper);
 }
@@ -114,7 +121,7 @@ Task<> Timekeeping::poll_forever() {
   for (Duration pause = kPollInterval / 4;;) {
     co_await Sleep(clock_, pause);
     const Time polled_at = clock_.now();
-    const Readings readings = co_await ask_relay(group_bits() > kMostBitsOfUpperGroup ? 2 : 1);
+    const Readings readings = co_await ask_relay(group_bits(directory_) > kMostBitsOfUpperGroup ? 2 : 1);
     const Time heard_at = clock_.now();
     for (size_t which = 0; which < kKeepers; ++which) {
       if (const KeeperTime::Reading& reading = readings.by_keeper.at(which); reading.keeper != KeeperId::none) {
@@ -128,18 +135,16 @@ Task<> Timekeeping::poll_forever() {
 
 PeerInfo Timekeeping::choose_relay(Level level) {
   const PeerInfo& self = directory_.self();
-  const int bits = level == kDeepestLevel ? group_bits() : std::min(group_bits(), kMostBitsOfUpperGroup);
-  const Range group = Range::around(Key{static_cast<uint64_t>(self.id)}, static_cast<uint8_t>(bits));
   std::erase_if(failed_at_, [this](const auto& failure) { return clock_.now() - failure.second > kFailureRemembered; });
   const auto round_trip = [&](const PeerInfo& peer) {
     return rpc_.round_trip(peer.address).value_or(peer.region == self.region ? 0s : kNotablyFurther);
   };
-  std::vector<PeerInfo> relays = directory_.route(group.upper_half().first).value_or(Route{}).holders;
-  std::erase_if(relays, [&](const PeerInfo& peer) {
+  std::vector<PeerInfo> sound = relays(directory_, level);
+  std::erase_if(sound, [&](const PeerInfo& peer) {
     return failed_at_.contains(peer.id) || directory_.is_out(peer.id) || round_trip(peer) > kFarthestRelay;
   });
   // First holders are the busiest.
-  return relays.empty() ? self : std::ranges::min(relays | std::views::reverse, {}, [&](const PeerInfo& peer) {
+  return sound.empty() ? self : std::ranges::min(sound | std::views::reverse, {}, [&](const PeerInfo& peer) {
     return round_trip(peer) / kNotablyFurther;
   });
 }

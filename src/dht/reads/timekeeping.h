@@ -19,10 +19,15 @@ class Directory;
 
 class Timekeeping {
  public:
+  // A poll of level 0 goes to a keeper. One of level 1 goes to a relay that polls the keepers, and so on.
+  using Level = uint8_t;
+
   Timekeeping(Runtime& runtime, transport::Rpc& rpc, const Directory& directory);
 
   // As far as the directory tells.
   static std::optional<PeerInfo> keeper(const Directory& directory, size_t which);
+  // Those among which the directory's peer chooses.
+  static std::vector<PeerInfo> relays(const Directory& directory, Level level);
 
   // Further calls do nothing.
   void begin_polling();
@@ -31,8 +36,6 @@ class Timekeeping {
   bool can_prove(Time leased_at) const;
 
  private:
-  // A poll of level 0 goes to a keeper. One of level 1 goes to a relay that polls the keepers, and so on.
-  using Level = uint8_t;
   static constexpr Level kDeepestLevel = 2;
 
   struct Readings {
@@ -62,8 +65,6 @@ class Timekeeping {
   Task<Readings> ask_relay(Level level);
   // This peer itself, if it knows none that serves well.
   PeerInfo choose_relay(Level level);
-  // How many of the first bits of their ids the peers below one relay of the deepest level share.
-  int group_bits() const;
   Duration wait_for_keeper() const;
 
   Runtime& runtime_;

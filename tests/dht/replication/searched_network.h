@@ -81,6 +81,11 @@ class SearchedNetwork {
   }
   TestPeer& keeper(size_t which) { return victim(Timekeeping::keeper(any_peer().dht().directory(), which).value()); }
 
+  TestPeer& upper_relay() {
+    const Directory& directory = any_peer().dht().directory();
+    return victim(Timekeeping::relays(directory, 1).back());
+  }
+
   // Its ranges move to others, as they do when it leaves.
   void move_away_from(TestPeer& peer) {
     leaving_.spawn([](Dht* dht, Time deadline) -> Task<> { co_await dht->leave(deadline); }(
