@@ -17,6 +17,7 @@ constexpr int kPatiencesForClock = 2;
 constexpr Duration kLeastWaitForClock = 30ms;
 // While reads go on, their replies may still bring the clocks.
 constexpr Duration kExtraWaitWhileReading = 300ms;
+constexpr int kQueuesInWait = 4;
 constexpr Duration kLeastTimeout = 700ms;
 constexpr int kPatiencesInTimeout = 4;
 
@@ -75,8 +76,7 @@ ProofRun::StageNumber ProofRun::prepare_to_ask(std::span<const PeerInfo> holders
   }
   takes_leases_ = stage.expected.is_complete();
   clocks_due_ = std::max(clocks_due_, context_.clock.now() + kLeastWaitForClock);
-  timer_.set(clocks_due_ + kExtraWaitWhileReading + (4 * context_.rpc.congestion()),
-             [this] { stop_waiting_for_clocks(); });
+  wait_for_clocks(clocks_due_ + kExtraWaitWhileReading);
   return number;
 }
 
@@ -192,6 +192,20 @@ void ProofRun::review() {
   end_if_settled();
 }
 
+void ProofRun::wait_for_clocks(Time until) {
+  // When everything is late, more questions would only make it later.
+  const auto look = [this] {
+    const Time now = context_.clock.now();
+    const Duration queues = std::max(context_.rpc.congestion(), context_.rpc.latest_path_excess());
+    const Time last_heard = heard_.empty() ? clocks_due_ : heard_.back().heard_at;
+    const Time due =
+        std::max(clocks_due_ + (kQueuesInWait * queues), verdict_ ? now : last_heard + kExtraWaitWhileReading);
+    due > now ? wait_for_clocks(due) : stop_waiting_for_clocks();
+  };
+  // If this peer was itself held up, the notes are waiting in its socket. The second timer lets them in first.
+  timer_.set(until, [this, look] { timer_.set(context_.clock.now(), look); });
+}
+
 void ProofRun::stop_waiting_for_clocks() {
   if (judge()) {
     takes_leases_ = false;
@@ -237,8 +251,7 @@ Task<bool> ProofRun::holds(Time deadline) {
   review();
   Timer too_late(context_.clock);
   if (unproven_ > 0 || !rechecks_.empty()) {
-    // If this peer was itself held up, the notes are waiting in its socket. The second timer lets them in first.
-    timer_.set(clocks_due_, [this] { timer_.set(context_.clock.now(), [this] { stop_waiting_for_clocks(); }); });
+    wait_for_clocks(clocks_due_);
     too_late.set(deadline, [verdict] { verdict.set(false); });
   }
   const bool is_proven = co_await verdict.future();

@@ -67,6 +67,7 @@ class ProofRun : public std::enable_shared_from_this<ProofRun> {
   bool judge();
   // Decides what to do about the answers that are not proven.
   void review();
+  void wait_for_clocks(Time until);
   void stop_waiting_for_clocks();
   void recheck_unproven();
   void end_if_settled();

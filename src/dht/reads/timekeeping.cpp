@@ -86,7 +86,8 @@ std::optional<PeerInfo> Timekeeping::keeper(const Directory& directory, size_t w
 }
 
 std::vector<PeerInfo> Timekeeping::relays(const Directory& directory, Level level) {
-  const int bits = level == kDeepestLevel ? group_bits(directory) : std::min(group_bits(directory), kMostBitsOfUpperGroup);
+  const int bits =
+      level == kDeepestLevel ? group_bits(directory) : std::min(group_bits(directory), kMostBitsOfUpperGroup);
   const Range group = Range::around(Key{static_cast<uint64_t>(directory.self().id)}, static_cast<uint8_t>(bits));
   return directory.route(group.upper_half().first).value_or(Route{}).holders;
 }
