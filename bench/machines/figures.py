@@ -84,6 +84,7 @@ def peer_figures(parts: Collection[Digest]) -> Figures:
         **{name: ratio(scale * sums[metric], sums["peer_seconds"]) for name, (metric, scale) in COSTS.items()},
         **{f"busiest_{name}": ratio(most.get(of, 0) * sums["measured"], sums[of]) for name, of in LOADS.items()},
         "busiest_cpu_at_home": max(filter(None, map(busiest_cpu_within, parts)), default=None),
+        "confirmed": ratio(sums["mosaic_proofs_confirmed_total"], sums["mosaic_proofs_total"]),
         "metric_sums": sums,
         "metric_peaks": most,
     }

@@ -15,6 +15,7 @@ from machines import digests
 from machines.meetings import Report
 from machines.options import Options
 from machines.programs import Program, Programs, StepFailed
+from machines.readings import save_readings
 
 # A generator waits 30 s for its last answers, and 10 s for the peers' metrics.
 TIME_TO_FINISH_S = 50
@@ -226,6 +227,7 @@ class Machine:
                 part["seconds"] = seconds
                 if meter := self._saved(meter_name):
                     part |= digests.usage_in(meter)
+                    save_readings(self._options.out / f"peers-{self._options.index}-{name}.csv.xz", meter["peers"])
                 if len(ticks) > place + 1:
                     part |= busy_shares(ticks[place], ticks[place + 1])
         digest = {"parts": parts, "share": spell.search_share, **digests.checks_in(load)}

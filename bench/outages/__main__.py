@@ -1,8 +1,9 @@
 """Plays one failure. It exits with 1 if an answer was wrong, a target was missed, or the network did not heal."""
 
 import argparse
-import subprocess
 import sys
+
+from isolation import enter_own_network
 
 from local_network import running_network
 
@@ -20,12 +21,8 @@ def main() -> int:
     parser.add_argument("--searches", type=float, default=15, help="a second")
     parser.add_argument("--publishes", type=float, default=2, help="a second, with a quarter as many removals")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--isolated", action="store_true", help=argparse.SUPPRESS)
     options = parser.parse_args()
-    if not options.isolated:
-        # The rules that cut peers off must touch no other traffic. This needs root.
-        return subprocess.call(["unshare", "--net", *sys.orig_argv, "--isolated"])
-    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    enter_own_network()
     rates = ("--searches", options.searches, "--publishes", options.publishes, "--removals", options.publishes / 4)
     with running_network(options.peers, ("--max-cores", 1), ("--regions", 3)) as network:
         network.load("preload", "--images", options.images, "--concurrency", 64)

@@ -12,6 +12,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+import isolation
+
 from local_network import Network, Peer, wait_for
 
 # For the generators to start.
@@ -65,16 +67,7 @@ class Stage:
 
     def cut_off(self, peers: Sequence[Peer]) -> None:
         """From all the others. With no peers, it heals the network."""
-        ports = "{" + ", ".join(peer.address.rpartition(":")[2] for peer in peers) + "}"
-        rules = [
-            "add table ip cut",
-            "add chain ip cut input { type filter hook input priority 0; }",
-            "flush table ip cut",
-        ]
-        if peers:
-            rules.append(f"add rule ip cut input udp sport {ports} udp dport != {ports} drop")
-            rules.append(f"add rule ip cut input udp dport {ports} udp sport != {ports} drop")
-        subprocess.run(["nft", "-f", "-"], input="\n".join(rules), text=True, check=True)
+        isolation.cut_off([int(peer.address.rpartition(":")[2]) for peer in peers])
 
     def ranges(self) -> list[Any]:
         """Each in the latest epoch that a running peer knows, as a holder describes it if any does."""

@@ -1,6 +1,8 @@
 """The trial in bench/machines: a whole one on loopback, and its meetings and figures alone."""
 
+import csv
 import json
+import lzma
 import math
 import os
 import subprocess
@@ -47,6 +49,14 @@ def test_three_machines_run_every_step_unattended(tmp_path):
     summary = (tmp_path / "out/summary.txt").read_text()
     assert "0 were wrong, 0 given up: pass" in summary
     assert python("machines.summary out").stdout == summary
+
+    datagrams = []
+    for machine in range(3):
+        with lzma.open(tmp_path / f"out/peers-{machine}-faulty.csv.xz", "rt") as table:
+            datagrams += next(row[1:] for row in csv.reader(table) if row[0] == "mosaic_datagrams_sent_total")
+    assert len(datagrams) == parts["faulty"]["peers"] > 0
+    total = parts["faulty"]["metric_sums"]["mosaic_datagrams_sent_total"]
+    assert sum(map(float, datagrams)) == pytest.approx(total, rel=0.01)
 
 
 @pytest.fixture
