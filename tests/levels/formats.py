@@ -1,4 +1,4 @@
-"""Describes the formats that peers share, one line for each. Run as a program, it records them for the highest level."""
+"""Describes the formats that peers share, a line for each. As a program, it records them for the highest level."""
 
 import re
 import subprocess
