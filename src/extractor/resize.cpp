@@ -162,11 +162,21 @@ class Across {
       : axis_(axis),
         width_(width),
         weights_(weights_of<Kind>(axis)),
-        line_(line_of(width + axis.box + (2 * axis.taps) + kBlock)) {}
+        line_(line_of(width + axis.box + (2 * axis.taps) + kBlock)),
+        sums_(line_of(axis.size()).size()) {
+    for (int x = 0; x < axis.size() || x % kAbreast != 0; ++x) {
+      const Resampling::Place place = axis.places[std::min(x, axis.size() - 1)];
+      sources_.push_back({input() + (4 * place.first), &weights_[place.weights]});
+    }
+  }
+  Across(const Across&) = delete;
+  Across& operator=(const Across&) = delete;
 
   // Where the caller puts the row.
   float* input() { return &line_[size_t{4} * axis_.taps]; }
 
+  // `out` needs the room of a line.
+  template <int kLanes>
   MOSAIC_KERNEL void resample(bool clips, float* __restrict out) {
     float* row = input();
     const int taps = axis_.taps;
@@ -175,31 +185,35 @@ class Across {
     }
     repeat(row, taps, line_.data());
     repeat(row + (4 * (axis_.means - 1)), taps, row + (4 * axis_.means));
-    for (int x = 0, size = axis_.size(); x < size; x += kAbreast) {
+    const Source* sources = sources_.data();
+    typename Kind::Sum* all_sums = sums_.data();
+    for (size_t x = 0, size = sources_.size(); x < size; x += kAbreast) {
       Sums sums[kAbreast] = {};
-      const float* pixels[kAbreast];
-      const typename Kind::Sum* weights[kAbreast];
-#pragma unroll
-      for (int i = 0; i < kAbreast; ++i) {
-        const Resampling::Place place = axis_.places[std::min(x + i, size - 1)];
-        pixels[i] = row + (4 * place.first);
-        weights[i] = &weights_[place.weights];
-      }
+#pragma nounroll
       for (ptrdiff_t tap = 0; tap < taps; ++tap) {
 #pragma unroll
         for (int i = 0; i < kAbreast; ++i) {
-          sums[i] += weights[i][tap] * as<typename Kind::Sum>(load<4>(pixels[i] + (4 * tap)));
+          sums[i] += sources[x + i].weights[tap] * as<typename Kind::Sum>(load<4>(sources[x + i].pixels + (4 * tap)));
         }
       }
 #pragma unroll
       for (int i = 0; i < kAbreast; ++i) {
-        store(Kind::settled(sums[i], clips), out + (4 * (x + i)));
+        store(sums[i], all_sums + (4 * (x + i)));
       }
+    }
+    for (size_t i = 0, count = sums_.size(); i < count; i += kLanes) {
+      store(Kind::settled(load<kLanes>(all_sums + i), clips), out + i);
     }
   }
 
  private:
   using Sums = Vector<typename Kind::Sum, 4>;
+
+  // Of one pixel of the result.
+  struct Source {
+    const float* pixels;
+    const typename Kind::Sum* weights;
+  };
 
   MOSAIC_KERNEL static void repeat(const float* pixel, int times, float* out) {
     for (int i = 0; i < times; ++i) {
@@ -223,6 +237,8 @@ class Across {
   int width_;
   std::vector<typename Kind::Sum> weights_;
   Line line_;
+  std::vector<typename Kind::Sum> sums_;
+  std::vector<Source> sources_;
 };
 
 // Resamples the columns, and keeps only the rows that are within reach.
@@ -280,13 +296,13 @@ cv::Mat resampled(const Rows& rows, const Resampling& horizontal, const Resampli
     const auto make_row = [&](int number, float* out) MOSAIC_KERNEL {
       source.read_mean(number * vertical.box, vertical.box, enlarges ? across.input() : out);
       if (enlarges) {
-        across.resample(/*clips=*/false, out);
+        across.template resample<kLanes>(/*clips=*/false, out);
       }
     };
     for (int y = 0; y < rgba.rows; ++y) {
       down.template resample<kLanes>(y, make_row, enlarges ? line.data() : across.input());
       if (!enlarges) {
-        across.resample(/*clips=*/true, line.data());
+        across.template resample<kLanes>(/*clips=*/true, line.data());
       }
       source.write(line.data(), rgba.cols, rgba.ptr(y));
     }

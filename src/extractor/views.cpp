@@ -5,6 +5,7 @@
 
 #include "extractor/describe.h"
 #include "extractor/panels.h"
+#include "extractor/parallel.h"
 #include "extractor/polarity.h"
 #include "extractor/refused.h"
 #include "extractor/resize.h"
@@ -151,14 +152,18 @@ std::optional<Features> as_query(const PictureFile& file, const Picture& picture
     }
   };
   const bool exhaustive = reading.purpose == vision::Reading::Purpose::exhaustive_search;
-  for (const Region& part : parts_of(subject, features, exhaustive)) {
+  std::vector<Region> parts;
+  bool wants_negative = false;
+  side_by_side([&] { wants_negative = exhaustive || may_be_negative(subject.rgba); },
+               [&] { parts = parts_of(subject, features, exhaustive); });
+  for (const Region& part : parts) {
     const Region area = reading.region.part(part);
     add(Kind::part, describe(magnifier.part(area, kPartPixels)), area);
   }
   if (exhaustive || static_cast<double>(subject.width) * subject.height < kSmallPixels) {
     add(Kind::from_afar, describe(from_afar(subject)), reading.region);
   }
-  if (exhaustive || may_be_negative(subject.rgba)) {
+  if (wants_negative) {
     add(Kind::negative, negative_of(features), reading.region);
   }
   return features;

@@ -1,15 +1,13 @@
 #include "extractor/formats/plain_heic.h"
 
-#include <sched.h>
-
 #include <algorithm>
 #include <array>
 #include <atomic>
-#include <future>
 #include <map>
 #include <mutex>
 
 #include "extractor/formats/hevc_decoding.h"
+#include "extractor/parallel.h"
 #include "extractor/vectors.h"
 
 namespace mosaic::extractor {
@@ -17,11 +15,6 @@ namespace {
 
 // More gain little, since the rest of a reading has one core.
 constexpr int kMostThreads = 8;
-
-int usable_threads() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? std::min(CPU_COUNT(&cores), kMostThreads) : kMostThreads;
-}
 
 // What the two differences of colour add to the luma.
 struct Matrix {
@@ -157,27 +150,20 @@ class Canvas {
 
 // Each thread takes whole tiles. libde265 shares out a lone one, which it checks alike with any number of threads.
 bool paste_tiles(const HeicLayout& layout, Canvas& canvas) {
-  const auto count = static_cast<int>(layout.tiles.size());
-  const int threads = usable_threads();
-  std::atomic<int> next = 0;
+  const HevcDecoding::Options options{.threads = layout.tiles.size() == 1 ? usable_cores(kMostThreads) : 0};
   std::atomic<bool> is_plain = true;
-  const auto work = [&] {
-    for (int number = 0; is_plain && (number = next++) < count;) {
-      const CodedItem& tile = layout.tiles[number];
-      const HevcDecoding decoding(tile, {.threads = count == 1 ? threads : 0});
-      const cv::Point corner(number % layout.columns * tile.size.width, number / layout.columns * tile.size.height);
-      if (decoding.picture() == nullptr || !decoding.warnings().empty() ||
-          !canvas.paste(tile, decoding.picture(), corner)) {
-        is_plain = false;
-      }
+  share_out(layout.tiles.size(), kMostThreads, [&](int number) {
+    if (!is_plain) {
+      return;
     }
-  };
-  std::vector<std::future<void>> helpers(std::min(threads, count) - 1);
-  std::ranges::generate(helpers, [&] { return std::async(work); });
-  work();
-  for (std::future<void>& helper : helpers) {
-    helper.get();
-  }
+    const CodedItem& tile = layout.tiles[number];
+    const HevcDecoding decoding(tile, options);
+    const cv::Point corner(number % layout.columns * tile.size.width, number / layout.columns * tile.size.height);
+    if (decoding.picture() == nullptr || !decoding.warnings().empty() ||
+        !canvas.paste(tile, decoding.picture(), corner)) {
+      is_plain = false;
+    }
+  });
   return is_plain;
 }
 

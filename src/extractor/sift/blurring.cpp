@@ -15,7 +15,7 @@ constexpr double kDeviationsInWindow = 8;
 constexpr int kAbreast = 4;
 
 std::vector<float> half_of_gaussian(double deviation) {
-  const int radius = static_cast<int>(std::lrint((kDeviationsInWindow * deviation) + 1)) / 2;
+  const int radius = Blurring::radius_for(deviation);
   std::vector<double> heights;
   for (int x = -radius; x <= radius; ++x) {
     heights.push_back(std::exp(-0.5 * x * x / (deviation * deviation)));
@@ -82,8 +82,7 @@ MOSAIC_KERNEL inline void blur_down(const float* const* rows, const float* weigh
 
 }  // namespace
 
-void fill_border(Plane& plane, int y) {
-  float* row = plane.row(y);
+void fill_border(const Plane& plane, float* row) {
   const int width = plane.width();
   std::fill_n(row + plane.padded_width(), Plane::kBorder, 0.0F);
   if (width > Plane::kBorder) {
@@ -97,12 +96,23 @@ void fill_border(Plane& plane, int y) {
   }
 }
 
-Blurring::Blurring(Source source, double deviation, Plane& blurred)
+int Blurring::radius_for(double deviation) {
+  return static_cast<int>(std::lrint((kDeviationsInWindow * deviation) + 1)) / 2;
+}
+
+Blurring::Blurring(Source source, double deviation, Plane& blurred, cv::Range kept, int lead)
     : source_(std::move(source)),
       weights_(half_of_gaussian(deviation)),
       blurred_(blurred),
       recent_(blurred.width(), (2 * static_cast<int>(weights_.size() - 1)) + kAbreast),
-      spare_(blurred.width(), 1) {}
+      spare_(blurred.width(), kAbreast),
+      kept_(kept),
+      made_(std::max(0, kept.start - lead)),
+      taken_(std::max(0, made_ - radius_for(deviation))) {}
+
+float* Blurring::place_of(int y) {
+  return y >= kept_.start && y < kept_.end ? blurred_.row(y) : spare_.row(y % kAbreast);
+}
 
 template <int kRadius>
 void Blurring::make_batch() {
@@ -122,12 +132,12 @@ void Blurring::make_batch() {
   }
   float* out[kAbreast];
   for (int i = 0; i < kAbreast; ++i) {
-    out[i] = made_ + i < height ? blurred_.row(made_ + i) : spare_.row(0);
+    out[i] = place_of(made_ + i);
   }
   with_vectors([&]<int kLanes>()
                    MOSAIC_KERNEL { blur_down<kLanes, kRadius>(rows + kRadius, weights_.data(), count, out); });
   for (const int end = std::min(made_ + kAbreast, height); made_ < end; ++made_) {
-    fill_border(blurred_, made_);
+    fill_border(blurred_, place_of(made_));
   }
 }
 
@@ -138,7 +148,7 @@ const float* Blurring::row(int y) {
   while (made_ <= y) {
     check(make_batch_of_radius(std::integer_sequence<int, 5, 6, 8, 10, 13>()), "the blur is one of a scale space");
   }
-  return blurred_.row(y);
+  return place_of(y);
 }
 
 }  // namespace mosaic::extractor::sift
