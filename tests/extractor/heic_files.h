@@ -1,6 +1,8 @@
 // HEIC files in tiles, as phones write them and libheif cannot.
 #pragma once
 
+#include <libheif/heif_cxx.h>
+
 #include "extractor/formats/heif_items.h"
 #include "tests/extractor/pictures.h"
 
@@ -27,10 +29,43 @@ inline std::string colour_box(int matrix, bool has_full_range) {
                          big_endian(has_full_range ? 0x80 : 0, 1));
 }
 
+// As cameras code it, and libvips cannot: the colour is halved across, and not down. The bands stand for Y, Cb and Cr.
+inline std::string heic_in_422(const vips::VImage& picture) {
+  heif::Image image;
+  image.create(picture.width(), picture.height(), heif_colorspace_YCbCr, heif_chroma_422);
+  for (const heif_channel channel : {heif_channel_Y, heif_channel_Cb, heif_channel_Cr}) {
+    const vips::VImage plane = picture[channel].subsample(channel == heif_channel_Y ? 1 : 2, 1).copy_memory();
+    image.add_plane(channel, plane.width(), plane.height(), 8);
+    int stride = 0;
+    uint8_t* values = image.get_plane(channel, &stride);
+    for (int y = 0; y < plane.height(); ++y) {
+      std::copy_n(VIPS_IMAGE_ADDR(plane.get_image(), 0, y), plane.width(), values + (y * stride));
+    }
+  }
+  heif::Encoder encoder(heif_compression_HEVC);
+  encoder.set_parameter("chroma", "422");
+  heif::Context context;
+  context.encode_image(image, encoder);
+  struct : heif::Context::Writer {
+    heif_error write(const void* data, size_t size) override {
+      file.append(static_cast<const char*>(data), size);
+      return {.message = ""};
+    }
+    std::string file;
+  } writer;
+  context.write(writer);
+  return writer.file;
+}
+
 struct TiledHeic {
   static constexpr int kTileSide = 192;
 
   explicit TiledHeic(const vips::VImage& picture, int bits = 8)
+      : TiledHeic(picture, [bits](const vips::VImage& tile) {
+          return saved_as(tile, ".heic[Q=40,strip,bitdepth=" + std::to_string(bits) + "]");
+        }) {}
+
+  TiledHeic(const vips::VImage& picture, const std::function<std::string(const vips::VImage&)>& save_tile)
       : width(picture.width()),
         height(picture.height()),
         columns((width + kTileSide - 1) / kTileSide),
@@ -38,8 +73,7 @@ struct TiledHeic {
     const vips::VImage padded = picture.embed(0, 0, columns * kTileSide, rows * kTileSide);
     for (int tile = 0; tile < columns * rows; ++tile) {
       const std::string file =
-          saved_as(padded.crop(tile % columns * kTileSide, tile / columns * kTileSide, kTileSide, kTileSide),
-                   ".heic[Q=40,strip,bitdepth=" + std::to_string(bits) + "]");
+          save_tile(padded.crop(tile % columns * kTileSide, tile / columns * kTileSide, kTileSide, kTileSide));
       const CodedItem item = coded_items_of_heif(file, 0).at(0);
       configuration = item.configuration;
       tiles.push_back(data_of(item));

@@ -160,6 +160,13 @@ TEST_F(SamePixels, InAHeicThatIsTurnedOrMirrored) {
   EXPECT_FALSE(expect_as_libheif(TiledHeic(discs(1, 201, 100)).file()));
 }
 
+TEST_F(SamePixels, InATurnedHeicWhoseColourIsHalvedOnlyAcross) {
+  const TiledHeic heic(discs(1, 410, 200), heic_in_422);
+  for (int quarters = 0; quarters < 4; ++quarters) {
+    EXPECT_TRUE(expect_as_libheif(heic.file({box("irot", big_endian(quarters, 1))})));
+  }
+}
+
 TEST_F(SamePixels, AreNotClaimedForADamagedTile) {
   TiledHeic heic(discs(1, 410, 200));
   heic.tiles[1].replace(heic.tiles[1].size() / 4, 16, "not a coded tile");

@@ -89,7 +89,7 @@ class Canvas {
   const uint8_t* row(int y) {
     row_.resize(planes_[0].cols);
     with_vectors([&]<int>() MOSAIC_KERNEL {
-      if (coding_.shared.width == 2) {
+      if (upright_shared().width == 2) {
         bits_ > 8 ? convert<uint16_t, 2>(y) : convert<uint8_t, 2>(y);
       } else {
         bits_ > 8 ? convert<uint16_t, 1>(y) : convert<uint8_t, 1>(y);
@@ -109,11 +109,13 @@ class Canvas {
     return turn_.apply_to(area, within({{}, size_}, channel).size());
   }
 
+  cv::Size upright_shared() const { return turn_.apply_to({{}, coding_.shared}, coding_.shared).size(); }
+
   template <typename Value, int kShared>
   MOSAIC_KERNEL void convert(int y) {
     const auto* __restrict lumas = planes_[0].ptr<Value>(y);
-    const auto* __restrict blues = planes_[1].ptr<Value>(y / coding_.shared.height);
-    const auto* __restrict reds = planes_[2].ptr<Value>(y / coding_.shared.height);
+    const auto* __restrict blues = planes_[1].ptr<Value>(y / upright_shared().height);
+    const auto* __restrict reds = planes_[2].ptr<Value>(y / upright_shared().height);
     uint32_t* __restrict out = row_.data();
     const Matrix matrix = *Matrix::numbered(coding_.colours.matrix);
     const int surplus = bits_ - 8;
