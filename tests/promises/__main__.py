@@ -17,9 +17,14 @@ from .record import read_record
 from .region_faults import MACHINES_IN_REGIONS, RegionFaults
 from .report import report
 from .runs import RECORD_FILE, record_network, run_with_faults
+from .upgrade_faults import UpgradeFaults
 
 LONG_SIZES = ((3, 3), (5, 5), (12, 6), (32, 16), (104, 13))  # peers, machines
-FAULTS_OF_COMMAND: dict[str, type[Faults]] = {"machines": MachineFaults, "regions": RegionFaults}
+FAULTS_OF_COMMAND: dict[str, type[Faults]] = {
+    "machines": MachineFaults,
+    "regions": RegionFaults,
+    "upgrades": UpgradeFaults,
+}
 
 
 def _parse() -> argparse.Namespace:
@@ -36,15 +41,18 @@ def _parse() -> argparse.Namespace:
     regions = commands.add_parser("regions", help="twelve namespaces in three regions, which freeze, sleep and die")
     regions.add_argument("--peers", type=int, default=24)
     regions.set_defaults(machines=MACHINES_IN_REGIONS, partitions=True, disks=False, upgrade_from=None)
+    upgrades = commands.add_parser("upgrades", help="rolling upgrades beside crashes; needs build/bin/mosaic-later")
+    upgrades.add_argument("--peers", type=int, default=7)
+    upgrades.set_defaults(machines=None, partitions=False, disks=False, upgrade_from=None)
     record = commands.add_parser("record", help="load a new network that runs elsewhere, and judge")
     record.add_argument("--peer", nargs="+", required=True, metavar="HOST:PORT", help="every peer's HTTP address")
     record.add_argument("--token-file", type=Path, required=True)
     record.add_argument("--seconds", type=float, default=300, help="faults must be over by then")
-    for command in (run, long, machines, regions, record):
+    for command in (run, long, machines, regions, upgrades, record):
         command.add_argument("--dir", type=Path, required=True, help="a new folder, for the record and the logs")
         command.add_argument("--seed", type=int, default=1, help="decides the images and the faults, not the timing")
         command.add_argument("--rate", type=float, default=60, help="stories a second, of about 3 requests each")
-    for command in (run, long, machines, regions):
+    for command in (run, long, machines, regions, upgrades):
         command.add_argument("--rounds", type=int, default=1, help="how often each fault is applied")
         command.add_argument("--faults", nargs="+", default=[], help="names from README.md (default: all)")
     for command in (run, long):

@@ -5,6 +5,7 @@ from __future__ import annotations
 import http.client
 import itertools
 import json
+import re
 import select
 import socket
 from collections.abc import Callable
@@ -124,6 +125,16 @@ class Client:
             call = replace(call, answer={key: call.answer[key] for key in ("id", "health", *kept)})
         self.recorder.add(call)
         return call
+
+    def metrics(self, at: Endpoint) -> dict[str, float]:
+        """Requires that the peer is running."""
+        text = self._exchange(Call("status", 0, 0, 0, peer=at.address), "GET", "/metrics", {}, None, PATIENCE_S).answer
+        return {name: float(value) for name, value in re.findall(r"^(\w+) (\S+)$", text, re.MULTILINE)}
+
+    def upgrade(self, at: Endpoint) -> dict[str, Any]:
+        """How far an upgrade has come. Empty if the peer does not say."""
+        call = self._exchange(Call("status", 0, 0, 0, peer=at.address), "GET", "/v1/upgrade", {}, None, 5)
+        return dict(call.answer) if call.status == 200 else {}
 
     def ranges(self, at: Endpoint, recorded: bool = False) -> list[Any] | None:
         """This peer's views of its ranges. The answer is long, and worth recording only after a failure."""

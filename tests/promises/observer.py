@@ -53,6 +53,13 @@ class Observer:
         self._workload.endpoints = self._workload.endpoints + list(ready.values())
         return met
 
+    def expect_ready(self, endpoints: Sequence[Endpoint]) -> None:
+        def is_ready(at: Endpoint) -> bool:
+            call = self._client.status(at)
+            return call.status == 200 and bool(call.answer["ready"])
+
+        self._expect_of_each("restarted peers are ready", endpoints, is_ready)
+
     def expect_writes(self, endpoints: Sequence[Endpoint]) -> None:
         self.expect(
             "publishes are saved meanwhile", lambda: all(self._saves(random.choice(endpoints)) for _ in range(5))
@@ -70,6 +77,25 @@ class Observer:
 
     def expect_searches(self, endpoints: Sequence[Endpoint]) -> None:
         self.expect("searches are complete meanwhile", lambda: all(map(self._searches, endpoints)))
+
+    def expect_searches_to_rest_on_leases(self, endpoints: Sequence[Endpoint]) -> None:
+        """Otherwise a freeze shows nothing, since a confirmed search is right whichever clocks stand still."""
+
+        def unconfirmed(at: Endpoint) -> float:
+            metrics = self._client.metrics(at)
+            return metrics["mosaic_proofs_total"] - metrics["mosaic_proofs_confirmed_total"]
+
+        def rests_on_leases(at: Endpoint) -> bool:
+            before = unconfirmed(at)
+            return self._searches(at) and unconfirmed(at) > before
+
+        self._expect_of_each("searches rest on leases", endpoints, rests_on_leases)
+
+    def expect_level(self, level: int) -> None:
+        def uses_it(at: Endpoint) -> bool:
+            return self._client.upgrade(at).get("level") == level
+
+        self._expect_of_each(f"every peer uses level {level}", self._workload.endpoints, uses_it)
 
     def expect_service_at_each(self) -> None:
         what = "every peer saves a publish and completes a search"

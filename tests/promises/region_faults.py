@@ -7,7 +7,7 @@ import signal
 import struct
 import subprocess
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from .faults import LEASE_S, Faults
@@ -18,6 +18,8 @@ from .workload import Workload
 REGIONS = 3
 MACHINES_IN_REGIONS = 12
 MOST_MACHINES_FROZEN = 3
+MACHINES_BESIDE_THEM = 2
+SHORT_FREEZE_S = 6.5  # A machine that is cut off can tell the time for about 10 s.
 BETWEEN_DEATHS_S = 15.0
 CLOCK_SOURCE = Path(__file__).parents[1] / "bugs" / "frozen_clock.c"
 SECONDS = struct.Struct("<q")
@@ -35,13 +37,19 @@ class RegionFaults(Faults):
         network.launcher_on = lambda machine: ["env", f"LD_PRELOAD={library}", f"LOST={self._lost_time(machine)}"]
 
     def menu(self) -> list[Callable[[], None]]:
-        return [self.freeze_machines, self.freeze_region, self.lose_region, self.deaths_in_a_row, self.sleepers]
+        freezes = [self.freeze_machines, self.freeze_region, self.freeze_in_a_partition]
+        return [*freezes, self.lose_region, self.deaths_in_a_row, self.sleepers]
 
     def freeze_machines(self) -> None:
         self._freeze(sorted({peer.machine for peer in self._partners(MOST_MACHINES_FROZEN)}))
 
     def freeze_region(self) -> None:
         self._freeze(self._any_region())
+
+    def freeze_in_a_partition(self) -> None:
+        """The thawed hear enough clocks, and those that ran on must refute their leases. No voter can."""
+        machines = self._chance.sample(range(self._network.machines), MOST_MACHINES_FROZEN + MACHINES_BESIDE_THEM)
+        self._freeze(machines[:MOST_MACHINES_FROZEN], machines[MOST_MACHINES_FROZEN:], SHORT_FREEZE_S)
 
     def lose_region(self) -> None:
         victims = self._peers_of(self._any_region())
@@ -77,16 +85,17 @@ class RegionFaults(Faults):
         self._workload.endpoints = self._workload.endpoints + spared
         self._wake(victims)
 
-    def _freeze(self, machines: list[int]) -> None:
+    def _freeze(self, machines: list[int], beside: Sequence[int] = (), seconds: float | None = None) -> None:
         """They thaw while still cut off, so to them no time has passed, and every lease seems to hold."""
-        victims = self._peers_of(machines)
-        others = [machine for machine in range(self._network.machines) if machine not in machines]
+        victims, side = self._peers_of(machines), [*machines, *beside]
+        others = [machine for machine in range(self._network.machines) if machine not in side]
         # Searches are confirmed until the clocks have been compared for a while.
         time.sleep(LEASE_S * 4)
+        self._observer.expect_searches_to_rest_on_leases(self._endpoints(victims))
         self._signal("freeze", victims, signal.SIGSTOP)
         began = time.monotonic()
-        with self._cut("frozen", [(machines, others), (others, machines)]):
-            time.sleep(LEASE_S * self._chance.uniform(3, 6))
+        with self._cut("frozen", [(side, others), (others, side)]):
+            time.sleep(seconds or LEASE_S * self._chance.uniform(3, 6))
             lost = math.ceil(time.monotonic() - began)
             time.sleep(max(0, began + lost - time.monotonic()))
             for machine in machines:
