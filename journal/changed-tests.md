@@ -271,6 +271,31 @@ These are looser than before, or assert something else:
 
 One commit overwrote `test_machines.py`, and with it eight unrelated tests. The reader found that, and they are back.
 
+## From 7690c5c on
+
+A model that wrote none of them read every test that lost or changed a line up to 073ab643. No fault test had a limit or a seed changed.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `LeftoverPostingsHideNoLiveCopyAndAreErased`, the fixtures of `RebuiltWords` and `IndexNetwork` | They plant postings in the background, or at the present era's version, since words now refuse an overruled publish | as strict: only the set-up changed |
+| `ARestartOfAllInAHandOverLeavesNoSurplusHolders` | It counted holders after 10 s. It then waited up to 2 s more for a moment without a move | **Looser**: a surplus could last 12 s. Tightened, so that no range may have one at both 9 and 10 s |
+| `FrozenMachines.*` | The word splits during the freeze, and the test asserts that | stricter: two of them had shown nothing |
+| `CountsAsFailedAndNotAsPrunedWhenTimeRunsOut` | Limits below 1 ms go in steps of 10 µs | as strict, at more limits |
+| `TheRepairIsNotRepeatedAfterARestart` | It reads the repair's counters, where it planted a posting that a repair would erase. Spot checks now erase that too | as strict, since it first requires the same counters to have moved |
+| `AnOldDiskThatKnowsNoneOfThePresentPeers…` | An expected failure became `OldDisksAmongStrangers`, in four layouts | stricter |
+| two tests of `--no-thumbnails` after an upgrade | They require a doubt, paste its advice, and then require the old result | as strict on data; the sync asks where it used to guess |
+| the model of syncs | Two excuses for a lost picture or thumbnail are narrower | stricter |
+| the simulator's checker | A thawed peer's lease is not checked for 3 s. Its answers are | only in the new episode `freeze`, where the manual allows that |
+| `test_forks.py`, crowded images, abandoned successors, confinement, `succeeding.pml` | more assertions or cases | stricter |
+| `race_test`, `sift_test`, `versions_test`, the routing fixture, the page's helper | new interfaces | as strict |
+
+The same model tightened two that had been loosened before. Each passed afterwards.
+
+| test | now also requires |
+| --- | --- |
+| `test_an_old_copy_undoes_no_removal…` | Every removal whose record the newer peer held stands, in the catalogue and for `GET`. Before, such an image could be listed again |
+| `test_recover_rebuilds_ranges_that_still_answer_reads…` | No complete search, by the image or by a near copy, misses from the start of `recover` on. Before, it searched only once publishes had returned, and by the image, which needs no posting |
+
 ## Known issues without an expected failure
 
 Every expected failure names a file of [the bugs](bugs). All have a line in the [known issues](../docs/known-issues.md), except the two of [the transport's missing window](bugs/K27-loosened-tests.md), which the layer of writes hides from users.

@@ -11,7 +11,7 @@ import pytest
 from .images import descriptors, near_copy
 from .marks import require, takes_minutes
 from .peers import found, is_settled, join, kill, ranges, running, settle, start, stop, sure, wait_until_ready
-from .timing import each, until
+from .timing import each, meanwhile, until
 
 
 def released_peers(site):
@@ -83,20 +83,18 @@ def test_recover_rebuilds_ranges_that_still_answer_reads_but_can_decide_nothing(
     time.sleep(5)
     join(first, everybody[4:])
     time.sleep(10)
-    second.run("recover", "--accept-data-loss")
 
     def takes_publishes():
         answers = each(lambda number: first.publish(descriptors(number), deadline_ms=3000), range(100, 110), 10)
         return {answer.status for answer in answers} == {200}
 
-    def is_whole():
-        assert not first.tally(saved)["missing"]
-        return is_settled([first, second, *everybody[4:]])
-
-    assert until(takes_publishes, 30)
-    # A rebuilt range answers `partial` meanwhile.
-    assert until(is_whole, 60)
-    assert first.tally(saved) == {"found": 20}
+    # A rebuilt range may answer `partial` meanwhile.
+    with meanwhile(lambda: first.tally(saved) + second.tally(saved, near_copy)) as tallies:
+        second.run("recover", "--accept-data-loss")
+        assert until(takes_publishes, 30)
+        assert until(lambda: is_settled([first, second, *everybody[4:]]), 60)
+    assert tallies and not any(tally["missing"] for tally in tallies)
+    assert first.tally(saved) == first.tally(saved, near_copy) == {"found": 20}
 
 
 @takes_minutes(2)

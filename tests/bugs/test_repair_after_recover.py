@@ -67,6 +67,7 @@ def test_an_old_copy_undoes_no_removal_that_a_catalogue_has_kept(site):
     require(remove_by_name(newer, saved) == {200}, "removed")
     time.sleep(5)
     in_newer_copy = held_by(newer, others, saved.values())
+    require(in_newer_copy, "it holds some removals")
     kill(others)
     start([newer, away])
     time.sleep(12)
@@ -83,6 +84,7 @@ def test_an_old_copy_undoes_no_removal_that_a_catalogue_has_kept(site):
     removed = {saved[number] for number in kept}
     # Some ranges may have had neither of the two among their holders.
     assert not removed & listed and removed | listed >= in_old_copy | in_newer_copy
+    assert removed >= in_newer_copy and not any(map(newer.has, in_newer_copy))
     assert remove_by_name(newer, saved) <= {200, 404}
     assert not found(newer, saved)
 

@@ -115,6 +115,18 @@ void begin_hand_over(TestNetwork& network, const TestPeer& busy, std::vector<Pee
   }
 }
 
+std::set<Range> uneven_ranges(TestNetwork& network) {
+  std::set<Range> uneven;
+  for (const TestPeer& peer : network.peers) {
+    for (const RangeStatus& status : held_by(peer)) {
+      if (status.serving.size() != kHolders) {
+        uneven.insert(status.range);
+      }
+    }
+  }
+  return uneven;
+}
+
 TEST(Teams, ARestartOfAllInAHandOverLeavesNoSurplusHolders) {
   TestNetwork network(kPeers, kMachines);
   std::vector<PeerInfo> filling;
@@ -127,18 +139,19 @@ TEST(Teams, ARestartOfAllInAHandOverLeavesNoSurplusHolders) {
     peer.start();
   }
   network.settle();
-  network.world.run_for(10s);
+  network.world.run_for(9s);
   // Teams are being made whole again, and such a move has up to eight holders for a tenth of a second.
+  const std::set<Range> uneven_before = uneven_ranges(network);
+  network.world.run_for(1s);
+  for (const Range range : uneven_ranges(network)) {
+    ASSERT_FALSE(uneven_before.contains(range)) << range.text();
+  }
   const Time limit = network.world.now() + 2s;
   for (uint64_t before = 0; std::exchange(before, epochs_decided(network)) != epochs_decided(network);) {
     ASSERT_LT(network.world.now(), limit);
     network.world.run_for(200ms);
   }
-  for (const TestPeer& peer : network.peers) {
-    for (const RangeStatus& range : held_by(peer)) {
-      ASSERT_EQ(range.serving.size(), kHolders);
-    }
-  }
+  ASSERT_TRUE(uneven_ranges(network).empty());
   network.expect_nothing_lost();
 }
 
