@@ -8,7 +8,8 @@ BUILD_PACKAGES := clang-19 lld cmake ninja-build pkg-config libboost1.81-dev lib
 DEMO_PACKAGES := python3 libvips-tools lomiri-wallpapers-16.04 lomiri-wallpapers-20.04
 DEB_PACKAGES := dpkg-dev file
 TEST_PACKAGES := $(DEMO_PACKAGES) $(DEB_PACKAGES) python3-jsonschema spin gcc python3-pytest python3-numpy \
-  python3-pytest-xdist chromium chromium-driver python3-selenium iproute2 nftables systemd curl openssl
+  python3-pytest-xdist chromium chromium-driver python3-selenium iproute2 nftables systemd curl openssl \
+  python3-pip python3-wheel
 BUG_TEST_PACKAGES := $(TEST_PACKAGES) python3-pil imagemagick fonts-dejavu-core squashfs-tools e2fsprogs
 LINT_PACKAGES := clang-format-19 clang-tidy-19 mypy python3-numpy python3-selenium
 

@@ -12,8 +12,8 @@ import subprocess
 import tempfile
 import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
-from dataclasses import dataclass
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
@@ -161,3 +161,27 @@ def running_network(
         finally:
             mosaic("cluster", "down", "--dir", network.folder, check=False)
             keep_logs(network.folder)
+
+
+@contextmanager
+def another_publisher(sponsor: Peer, *options: str) -> Iterator[Peer]:
+    """A client with a key of its own. It has the sponsor's two port numbers, the other way round."""
+    http_address = sponsor.address
+    with tempfile.TemporaryDirectory(prefix="mosaic-") as folder:
+        command = [str(PROGRAM), "peer", "--client-only", "--data", f"{folder}/data", *options]
+        command += ["--publisher-key", f"{folder}/key", "--join", sponsor.ask("invite")["invite"]]
+        command += ["--listen", sponsor.url.removeprefix("http://"), "--http", http_address]
+        command += ["--token-file", sponsor.command[sponsor.command.index("--token-file") + 1]]
+        with subprocess.Popen(command) as process:
+            client = replace(sponsor, pid=process.pid, url=f"http://{http_address}", command=command)
+
+            def is_ready() -> bool:
+                with suppress(OSError):
+                    return client.request("GET", "/v1/listings").status == http.client.OK
+                return False
+
+            try:
+                wait_for(is_ready, "the new client")
+                yield client
+            finally:
+                process.kill()

@@ -31,7 +31,7 @@ class SlowReader(BaseHTTPRequestHandler):
 
 
 def test_an_upload_may_take_longer_than_the_timeout(monkeypatch):
-    monkeypatch.setattr(mosaic_client, "_TIMEOUT_S", TIMEOUT_S)
+    monkeypatch.setattr(mosaic_client._connection, "_TIMEOUT_S", TIMEOUT_S)
     with HTTPServer(("127.0.0.1", 0), SlowReader) as server:
         server.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, PIECE)
         threading.Thread(target=server.handle_request, daemon=True).start()

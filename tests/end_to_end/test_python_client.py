@@ -1,9 +1,13 @@
+import shutil
+import subprocess
+import sys
+
 import numpy as np
 import pytest
 
 from demo import make_edited_copy, wallpapers
-from local_network import running_network
-from mosaic_client import Busy, Client, MosaicError, Removal
+from local_network import REPOSITORY, another_publisher, running_network
+from mosaic_client import Busy, Client, MosaicError, Removal, Removed
 
 
 @pytest.fixture
@@ -62,3 +66,41 @@ def test_a_peer_without_a_quorum_is_busy(new_descriptors):
             peer.kill()
         with pytest.raises(Busy):
             Client(network.peers[0].url, network.peers[0].token, patience_s=0).publish(new_descriptors())
+
+
+def test_searches_by_id_region_and_publisher_and_their_thumbnails(network, client):
+    picture = wallpapers()[1]
+    image_id = client.publish(picture, name="mine")
+    assert client.search(image_id).results[0].match == "identical"
+    part = client.search(picture, region=(0.4, 0, 0.6, 1)).results[0]
+    assert (part.id, part.match, part.mirrored) == (image_id, "copy", False) and part.result_area.x > 0.35
+    assert client.search(image_id, others_only=True).results == []
+    with another_publisher(network.peers[0]) as peer:
+        other = Client(peer.url, peer.token)
+        other.publish(picture, name="theirs", thumbnail=False)
+        (theirs,) = client.listings(publisher=other.publisher)
+    assert client.search(image_id, others_only=True).results[0].listings == [theirs]
+    (mine,) = client.search(image_id, exclude_publisher=theirs.publisher).results[0].listings
+    jpeg = network.peers[1].request("GET", f"/v1/images/{image_id}/thumbnail").body
+    assert [client.thumbnail(image) for image in (image_id, mine, theirs)] == [jpeg, jpeg, None]
+    assert client.audit(image_id).min_copies >= 3
+
+
+def test_a_careful_publish_brings_back_nothing(client, new_descriptors):
+    descriptors = new_descriptors()
+    client.remove(client.publish(descriptors, name="withdrawn", unless_removed=True))
+    with pytest.raises(Removed):
+        client.publish(descriptors, name="withdrawn", unless_removed=True)
+    assert client.search(descriptors).results == []
+
+
+def test_pip_installs_it_from_the_repository(tmp_path):
+    for name in ("python", "scripts"):
+        shutil.copytree(REPOSITORY / name, tmp_path / "clone" / name)
+    shutil.copy(REPOSITORY / "pyproject.toml", tmp_path / "clone")
+    offline = ["--no-index", "--no-build-isolation", "--no-deps"]
+    subprocess.run(
+        [sys.executable, "-m", "pip", "install", *offline, "--target=site", "./clone"], cwd=tmp_path, check=True
+    )
+    installed = {file.name for file in (tmp_path / "site/mosaic_client").glob("*.*")}
+    assert installed == {file.name for file in (REPOSITORY / "python/mosaic_client").glob("*.*")}

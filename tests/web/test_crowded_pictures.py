@@ -1,42 +1,16 @@
 """The page searches, publishes, edits and removes a picture on which another publisher has filled its room."""
 
-import subprocess
-from contextlib import contextmanager, suppress
-from dataclasses import replace
-
 from browsing import Page
 from paintings import paint, village
 from selenium.webdriver.common.keys import Keys
 from writing import publish_by_page, remove_by_page, saved_titles, type_title
 
-from local_network import running_network, wait_for
-
-
-@contextmanager
-def with_another_key(peer, sponsor, folder):
-    """A new client in the place of that peer."""
-
-    def is_ready():
-        with suppress(OSError):
-            return peer.request("GET", "/v1/listings").status == 200
-
-    peer.kill()
-    wait_for(lambda: not peer.is_running(), "the end of the peer")
-    command = [peer.command[0], "peer", "--client-only", "--data", folder / "data", "--publisher-key", folder / "key"]
-    command += ["--join", sponsor.request("POST", "/v1/invite").json()["invite"]]
-    for option in ("--listen", "--http", "--token-file"):
-        command += [option, peer.command[peer.command.index(option) + 1]]
-    with subprocess.Popen(command) as process:
-        try:
-            wait_for(is_ready, "the new client")
-            yield replace(peer, pid=process.pid)
-        finally:
-            process.kill()
+from local_network import another_publisher, running_network, wait_for
 
 
 def test_the_owner_is_shown_and_can_write(browser, tmp_path):
     path = paint(tmp_path / "mine.jpg", village(121))
-    with running_network(5) as network, with_another_key(network.peers[4], network.peers[0], tmp_path) as squatter:
+    with running_network(5) as network, another_publisher(network.peers[0]) as squatter:
 
         def squat(number):
             target = f"/v1/images?name={number:02}&title={'t' * 2048}&url={'u' * 2048}&rights={'r' * 115}"

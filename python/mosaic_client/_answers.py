@@ -1,0 +1,105 @@
+"""A peer's answers, as types."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import Any, Literal, NamedTuple
+
+
+class Area(NamedTuple):
+    """Part of a picture, in fractions of its width and height."""
+
+    x: float
+    y: float
+    width: float
+    height: float
+
+
+@dataclass(frozen=True)
+class Listing:
+    id: str
+    name: str
+    title: str
+    url: str
+    rights: str
+    publisher: str
+    lost: bool = False
+    """If true, only the catalogue has it after a recovery. Publishing the image again brings it back."""
+
+
+@dataclass(frozen=True)
+class Result:
+    id: str
+    score: float
+    match: Literal["identical", "copy", "similar"]
+    listings: list[Listing]
+    more_listings: bool = False
+    """If true, the image has too many listings for one answer, and `Client.get` gives them all."""
+    mirrored: bool = False
+    query_area: Area | None = None
+    """Where the match lies. None unless both images are pictures."""
+    result_area: Area | None = None
+
+
+@dataclass(frozen=True)
+class Answer:
+    results: list[Result]
+    partial: bool
+    """If true, some of the network did not answer, and a result may be missing."""
+    coverage: float
+
+
+@dataclass(frozen=True)
+class Removal:
+    removed: int
+    other_listings: int
+    at_least: bool = False
+    """If true, an earlier try that was answered `busy` may have removed more."""
+    more_listings: bool = False
+    """If true, the other listings were too many to count, and `other_listings` is a lower bound."""
+
+
+@dataclass(frozen=True)
+class Copies:
+    listing: Listing
+    """One of yours."""
+    results: list[Result]
+    partial: bool
+    """If true, there may be more."""
+
+
+@dataclass(frozen=True)
+class Audit:
+    postings: int
+    min_copies: int
+    min_machines: int
+
+
+def listing_of(fields: Mapping[str, Any]) -> Listing:
+    return Listing(**{name: fields[name] for name in Listing.__annotations__ if name in fields})
+
+
+def listings_of(image: Mapping[str, Any]) -> list[Listing]:
+    return [listing_of({"id": image["id"], **listing}) for listing in image["listings"]]
+
+
+def removal_of(answer: Mapping[str, Any]) -> Removal:
+    return Removal(
+        answer["removed"], answer["other_listings"], answer.get("at_least", False), "more_listings" in answer
+    )
+
+
+def results_of(answer: Mapping[str, Any]) -> list[Result]:
+    return [
+        Result(
+            found["id"],
+            found["score"],
+            found["match"],
+            listings_of(found),
+            "more_listings" in found,
+            found.get("mirrored", False),
+            *(Area(**found[side]) if side in found else None for side in ("query_area", "result_area")),
+        )
+        for found in answer["results"]
+    ]
