@@ -128,7 +128,7 @@ def test_a_partial_answer_is_called_so_and_only_web_addresses_are_links(page, ne
 def test_publishing_listing_and_removing_by_keyboard(page, network, tmp_path):
     page.press(Keys.TAB, Keys.TAB, Keys.ENTER)
     page.until_it_says("need this peer's token")
-    page.press(Keys.TAB, Keys.TAB, network.peers[1].token, Keys.ENTER)
+    page.press(Keys.TAB, Keys.TAB, Keys.TAB, network.peers[1].token, Keys.ENTER)
     page.until(page.one("#publish").is_displayed)
     mine = paint(tmp_path / "Åsa & Bo's 村 +1.jpg", village(6))
     page.press(f"{mine}\n{mine.with_suffix('.svg')}")

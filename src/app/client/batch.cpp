@@ -44,9 +44,7 @@ void Batch::run(std::span<const InputFile> files, const std::function<void()>& s
   files_ = files;
   results_of_files_.assign(files.size(), nullptr);
   try {
-    if (!files.empty()) {
-      steps();
-    }
+    steps();
   } catch (const std::exception&) {
     stopped_by_ = std::current_exception();
   }
@@ -117,11 +115,12 @@ size_t Batch::count(const std::string& status) const { return counts_.contains(s
 
 bool Batch::finish() const {
   Json report{{"files", results_}, {"counts", counts_}};
+  report.update(summary_);
   try {
     if (stopped_by_) {
       std::rethrow_exception(stopped_by_);
     }
-    if (results_.size() == count("ignored")) {
+    if (results_.size() == count("ignored") && summary_.empty()) {
       throw std::runtime_error("there is no picture or file of descriptors there");
     }
   } catch (const std::exception& error) {

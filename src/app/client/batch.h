@@ -38,6 +38,9 @@ class Batch {
   void add(Json result);
   void add_rejection(const InputFile& file, const Rejected& rejected);
 
+  // Further fields for the JSON, which belong to no file.
+  Json& summary() { return summary_; }
+
   const std::vector<Json>& results() const { return results_; }
   size_t count(const std::string& status) const;
   // Prints the results as JSON, or how many had each status. Returns whether all were done and none failed.
@@ -53,6 +56,7 @@ class Batch {
   std::vector<Json> results_of_files_;
   std::vector<Json> results_;
   std::map<std::string, size_t> counts_;
+  Json summary_ = Json::object();
   std::exception_ptr stopped_by_;
 };
 

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "app/client/backup_commands.h"
+#include "app/client/copies/copies.h"
 #include "app/client/image_commands.h"
 #include "app/client/network_commands.h"
 #include "app/client/output.h"
@@ -16,6 +17,7 @@ struct Arguments {
   PeerOptions peer;
   PublishOptions publish;
   SearchOptions search;
+  copies::Options copies;
   RemoveOptions remove;
   WordsOptions words;
   BackupOptions backup;
@@ -24,6 +26,7 @@ struct Arguments {
   std::filesystem::path thumbnail_file;
   std::string name;
   std::string publisher;
+  bool csv = false;
   bool with_ranges = false;
   bool open_now = false;
 };
@@ -34,14 +37,22 @@ void exit_unless(bool succeeded) {
   }
 }
 
+// Whoever confirms a large deletion does not mean to bring back all that was removed.
+PublishOptions with_force_for_one_purpose(PublishOptions options) {
+  options.deletes_any_share = options.deletes && std::exchange(options.force, false);
+  return options;
+}
+
 class Commands {
  public:
   explicit Commands(CLI::App& program) : program_(program) {}
 
   void add_publish() {
     PublishOptions& options = arguments_->publish;
-    CLI::App& command = add("publish", "Publish pictures or descriptors, from files and folders",
-                            [](const Arguments& given) { exit_unless(publish_files(given.peer, given.publish)); });
+    CLI::App& command =
+        add("publish", "Publish pictures or descriptors, from files and folders", [](const Arguments& given) {
+          exit_unless(publish_files(given.peer, with_force_for_one_purpose(given.publish)));
+        });
     command.add_option("PATH", options.paths, "A picture, a .npy, .bvecs or .fvecs file, or a folder of them")
         ->required();
     command.add_option("--name", options.label.name, "For one file (default: its name, or its path below the folder)");
@@ -84,6 +95,9 @@ class Commands {
     command.add_flag(
         "--force", options.force,
         "Publish unchanged files too, those that you removed and, without --replace, withdrawn thumbnails");
+    command.add_flag(
+        "--delete", options.deletes,
+        "Remove the folder's listings whose file or row is gone. --force then only allows over half to go");
     command.add_flag("--dry-run", options.dry_run, "Only show what would be published and removed");
     command.add_flag("--no-thumbnails", options.no_thumbnails,
                      "Send no small copy of the picture, and withdraw earlier ones");
@@ -102,6 +116,17 @@ class Commands {
     command.add_option("--deadline-ms", options.deadline_ms, "Answer by then, in part if need be")->type_name("MS");
     command.add_flag("--exhaustive", options.exhaustive, "Look up every word");
     command.add_flag("--others-only", options.others_only, "Leave out your own listings");
+    add_jobs(command, options.jobs);
+  }
+
+  void add_copies() {
+    copies::Options& options = arguments_->copies;
+    CLI::App& command = add("copies", "Report the copies of all that you have published",
+                            [](const Arguments& given) { copies::report_copies(given.peer, given.copies); });
+    auto* mine = command.add_flag("--mine", options.only_mine, "Only the duplicates among your own listings");
+    command.add_flag("--others", options.only_others, "Only what other publishers list")->excludes(mine);
+    command.add_flag("--new", options.only_new, "Only what has appeared since the last run");
+    command.add_flag("--csv", options.csv, "Print a table for a spreadsheet")->excludes("--json");
     add_jobs(command, options.jobs);
   }
 
@@ -128,10 +153,12 @@ class Commands {
         .add_option("ID_OR_PATH", arguments.id_or_path, "The image")
         ->required();
 
-    CLI::App& list = add("list", "Show what you have published",
-                         [](const Arguments& given) { show_listings(given.peer, given.name, given.publisher); });
+    CLI::App& list = add("list", "Show what you have published", [](const Arguments& given) {
+      show_listings(given.peer, given.name, given.publisher, given.csv);
+    });
     list.add_option("--name", arguments.name, "Only the listings of this name");
     list.add_option("--publisher", arguments.publisher, "Another publisher's, by its 64 hexadecimal digits");
+    list.add_flag("--csv", arguments.csv, "Print a manifest, which `publish --manifest` takes")->excludes("--json");
   }
 
   void add_backups() {
@@ -220,6 +247,7 @@ void add_client_commands(CLI::App& program) {
   Commands commands(program);
   commands.add_publish();
   commands.add_search();
+  commands.add_copies();
   commands.add_remove();
   commands.add_image_queries();
   commands.add_backups();

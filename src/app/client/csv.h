@@ -19,5 +19,7 @@ struct CsvRow {
 
 // Reads RFC 4180 with any line ending, and leaves out rows whose cells are all empty.
 std::vector<CsvRow> parse_csv(std::string_view text, char separator);
+// Quoted, so that it stays text.
+std::string csv_cell(std::string_view text);
 
 }  // namespace mosaic::app::client

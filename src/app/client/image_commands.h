@@ -30,6 +30,8 @@ struct PublishOptions {
   bool replace = false;
   std::set<search::ImageId> earlier_scans;
   bool force = false;
+  bool deletes = false;
+  bool deletes_any_share = false;
   bool dry_run = false;
   bool no_thumbnails = false;
   unsigned jobs = kWritesAtATime;
@@ -66,6 +68,6 @@ bool remove_images(const PeerOptions& peer, const RemoveOptions& options);
 void show_image(const PeerOptions& peer, const std::filesystem::path& id_or_path,
                 const std::filesystem::path& thumbnail_file);
 void show_audit(const PeerOptions& peer, const std::filesystem::path& id_or_path);
-void show_listings(const PeerOptions& peer, const std::string& name, const std::string& publisher);
+void show_listings(const PeerOptions& peer, const std::string& name, const std::string& publisher, bool csv);
 
 }  // namespace mosaic::app::client

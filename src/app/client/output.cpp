@@ -1,10 +1,13 @@
 #include "app/client/output.h"
 
 #include <fmt/core.h>
+#include <unistd.h>
 #include <utf8proc.h>
 
 #include <fstream>
 #include <memory>
+
+#include "app/http/text.h"
 
 namespace mosaic::app::client {
 namespace {
@@ -73,6 +76,17 @@ Json describe_error(const std::exception& error) {
 }
 
 void print_json(const Json& value) { fmt::print("{}\n", value.dump(-1, ' ', false, Json::error_handler_t::replace)); }
+
+void print_table(std::string_view csv) {
+  if (isatty(STDOUT_FILENO) == 0) {
+    const bool is_ascii = std::ranges::all_of(csv, [](unsigned char byte) { return byte < 0x80; });
+    fmt::print("{}{}", is_ascii ? "" : "\ufeff", csv);
+    return;
+  }
+  while (!csv.empty()) {
+    fmt::print("{}\n", printable(take_until(csv, "\n")));
+  }
+}
 
 void print_answer(const PeerOptions& options, const Json& answer, const std::string& text) {
   if (options.json) {

@@ -26,6 +26,8 @@ std::string counted(size_t count, std::string_view noun);
 // Its "error" and "message". What has no code of its own is a "bad_request".
 Json describe_error(const std::exception& error);
 void print_json(const Json& value);
+// A file gets the byte-order mark by which spreadsheets know UTF-8, and a terminal no control characters.
+void print_table(std::string_view csv);
 // The answer if JSON is wanted, or else the text.
 void print_answer(const PeerOptions& options, const Json& answer, const std::string& text);
 // Throws std::runtime_error.

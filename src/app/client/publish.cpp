@@ -25,7 +25,7 @@ void show_labels(const sync::Selection& selection, Batch& batch) {
 bool publish_files(const PeerOptions& peer, const PublishOptions& options) {
   Batch batch(peer, sync::lines_for);
   sync::Selection selection(options, batch);
-  if (options.dry_run && !options.replace && !PeerClient(peer).answers()) {
+  if (options.dry_run && !options.replace && !options.deletes && !PeerClient(peer).answers()) {
     fmt::print(stderr, "note: no peer answers at {}, so these are only the names and texts\n", peer.url);
     show_labels(selection, batch);
   } else {

@@ -231,6 +231,9 @@ class Removal {
 
   // The pictures go first, so that a catalogue which cannot be read keeps none of them.
   void run(Batch& batch) {
+    if (files_.empty()) {
+      return;
+    }
     batch.run(files_, [&] {
       batch.run_pass_over_rest(workers_, std::bind_front(&Removal::remove_target, this));
       remains_ = finder_.find_remains();

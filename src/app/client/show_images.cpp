@@ -1,5 +1,6 @@
-#include <fmt/core.h>
+#include <fmt/format.h>
 
+#include "app/client/csv.h"
 #include "app/client/image_commands.h"
 #include "app/client/output.h"
 
@@ -32,6 +33,19 @@ bool is_whole_jpeg(std::string_view file) {
   return file.starts_with("\xFF\xD8") && file.find("\xFF\xD9", file.rfind("\xFF\xDA")) != std::string_view::npos;
 }
 
+// A row speaks for a whole file, so pages with the same texts share one.
+std::string manifest_of(const Json& listings) {
+  std::set<std::string> rows;
+  for (const Json& listing : listings) {
+    std::string row = csv_cell(listing.value("name", ""));
+    for (const auto& [field, member] : kLabelTexts) {
+      row += ',' + csv_cell(listing.value(field, ""));
+    }
+    rows.insert(row + '\n');
+  }
+  return fmt::format("file,title,url,rights\n{}", fmt::join(rows, ""));
+}
+
 }  // namespace
 
 void show_image(const PeerOptions& peer, const std::filesystem::path& id_or_path,
@@ -59,7 +73,7 @@ void show_audit(const PeerOptions& peer, const std::filesystem::path& id_or_path
                            counted(audit.at("min_copies"), "peer"), counted(audit.at("min_machines"), "machine")));
 }
 
-void show_listings(const PeerOptions& peer, const std::string& name, const std::string& publisher) {
+void show_listings(const PeerOptions& peer, const std::string& name, const std::string& publisher, bool csv) {
   PeerClient client(peer);
   bool is_partial = false;
   client.accept_partial_catalogues(&is_partial);
@@ -69,7 +83,12 @@ void show_listings(const PeerOptions& peer, const std::string& name, const std::
     text += fmt::format("{}  {}{}\n", shown(listing["id"]), describe_listing(listing),
                         listing.value("lost", false) ? "  LOST: publish it again" : "");
   }
-  print_answer(peer, is_partial ? Json{{"listings", listings}, {"partial", true}} : Json{{"listings", listings}}, text);
+  if (csv) {
+    print_table(manifest_of(listings));
+  } else {
+    print_answer(peer, is_partial ? Json{{"listings", listings}, {"partial", true}} : Json{{"listings", listings}},
+                 text);
+  }
   if (is_partial) {
     fmt::print(stderr, "This list is partial: the network is still mending after a recovery.\n");
   } else if (listings.empty() && !peer.json) {

@@ -33,6 +33,8 @@ struct Route {
   Body body = Body::none;
   // For those that would otherwise hold much memory or others' places at the door.
   size_t most_at_once = SIZE_MAX;
+  // Only a route that has them is served on the public port. They leave out what multiplies a request's cost.
+  std::optional<std::string_view> public_parameters{};
 
   bool changes_something() const { return needs_token && method != "GET"; }
 };
@@ -50,7 +52,13 @@ constexpr std::array kRoutes = {
           .handler = search_images,
           .parameters = "k deadline_ms exhaustive max_words min_score region exclude_publisher id page",
           .time_limit = search::kDefaultSearchTime,
-          .body = Body::image},
+          .body = Body::image,
+          .public_parameters = "k min_score region exclude_publisher id page"},
+    Route{.method = "GET",
+          .path = "/v1/images/{id}/copies",
+          .handler = find_copies,
+          .parameters = "whose deadline_ms",
+          .time_limit = search::kDefaultSearchTime},
     Route{.method = "POST",
           .path = "/v1/images",
           .handler = publish_image,
@@ -59,7 +67,11 @@ constexpr std::array kRoutes = {
           .time_limit = kWriteTime,
           .needs_token = true,
           .body = Body::image},
-    Route{.method = "GET", .path = "/v1/images/{id}", .handler = get_image, .parameters = "after deadline_ms"},
+    Route{.method = "GET",
+          .path = "/v1/images/{id}",
+          .handler = get_image,
+          .parameters = "after deadline_ms",
+          .public_parameters = "after"},
     Route{.method = "PATCH",
           .path = "/v1/images/{id}",
           .handler = edit_listing,
@@ -82,7 +94,8 @@ constexpr std::array kRoutes = {
     Route{.method = "GET",
           .path = "/v1/images/{id}/thumbnail",
           .handler = get_thumbnail,
-          .parameters = "publisher name deadline_ms"},
+          .parameters = "publisher name deadline_ms",
+          .public_parameters = "publisher name"},
     Route{.method = "GET",
           .path = "/v1/listings",
           .handler = list_listings,
@@ -198,12 +211,15 @@ bool says_nothing(std::string body) {
 Outcome<const Route*> find_route(const HttpRequest& request) {
   std::string other_methods;
   for (const Route& route : kRoutes) {
-    if (match_path(route, request.path)) {
+    if (match_path(route, request.path) && (route.public_parameters || !request.is_public)) {
       if (route.method == (is_get(request) ? std::string_view("GET") : request.method)) {
         return &route;
       }
       other_methods += (other_methods.empty() ? "" : " or ") + std::string(route.method);
     }
+  }
+  if (request.is_public && other_methods.empty()) {
+    return Failure{Failure::Kind::not_found, "this port serves only searches, an image's listings and thumbnails"};
   }
   return Failure{Failure::Kind::not_found,
                  other_methods.empty()
@@ -216,14 +232,14 @@ Failure has_left() { return {Failure::Kind::busy, "this peer has left its networ
 }  // namespace
 
 Outcome<BodyLimit> Api::screen(HttpRequest& request) {
-  if (std::optional<Failure> failure = access_.check_host(request)) {
+  if (std::optional<Failure> failure = request.is_public ? std::nullopt : access_.check_host(request)) {
     return *failure;
   }
   // Other sites may link to the page, which holds no data.
   if (asset_for(request)) {
     return BodyLimit{};
   }
-  if (std::optional<Failure> failure = Access::check_site(request)) {
+  if (std::optional<Failure> failure = request.is_public ? std::nullopt : Access::check_site(request)) {
     return *failure;
   }
   const Outcome<const Route*> route = find_route(request);
@@ -291,17 +307,20 @@ Task<> Api::finish_requests() {
   }
 }
 
-std::string Api::common_headers() const { return fmt::format("Mosaic-Clock: {}\r\n", clock_.reading()); }
+std::string Api::common_headers(std::string_view /*origin*/) const {
+  return fmt::format("Mosaic-Clock: {}\r\n", clock_.reading());
+}
 
 Reply Api::dispatch(HttpRequest request) {
   if (request.waited > 0us) {
     site_.node.rpc().note_wait(request.waited);
   }
   const Route& route = **find_route(request);
-  Call call{.site = site_,
-            .parameters = Parameters(request.query, route.parameters),
-            .time_limit = route.time_limit,
-            .proof = std::move(request.proof)};
+  Call call{
+      .site = site_,
+      .parameters = Parameters(request.query, request.is_public ? route.public_parameters.value() : route.parameters),
+      .time_limit = route.time_limit,
+      .proof = std::move(request.proof)};
   if (const std::string_view text = *match_path(route, request.path); !text.empty()) {
     const std::optional<search::ImageId> id = search::ImageId::parse(text);
     if (!id) {

@@ -16,7 +16,7 @@ class Api final : public HttpService {
 
   Outcome<BodyLimit> screen(HttpRequest& request) override;
   Task<HttpResponse> answer(HttpRequest request) override;
-  std::string common_headers() const override;
+  std::string common_headers(std::string_view origin) const override;
 
  private:
   Reply dispatch(HttpRequest request);

@@ -14,6 +14,8 @@ namespace {
 
 using Extra = search::RecordQuery::Extra;
 
+constexpr double kLeastScoreOfACopy = 0.5;
+
 // To four places, and never up to 1: only the identical image scores that.
 double shortened(double fraction) { return std::floor(fraction * 1e4) / 1e4; }
 
@@ -242,6 +244,42 @@ Reply search_images(Call call) {
     co_return answer.failure();
   }
   co_return json_response(with_paging(describe(*answer), paging));
+}
+
+Reply find_copies(Call call) {
+  const auto only_mine = call.parameters.parsed("whose", "mine or others", [](std::string_view whose) {
+    return whose == "mine" || whose == "others" ? std::optional(whose == "mine") : std::nullopt;
+  });
+  if (call.parameters.failure()) {
+    co_return *call.parameters.failure();
+  }
+  const search::PublisherId own = call.site.node.publisher().id();
+  search::Query query;
+  query.image = call.id;
+  query.options.k = search::kMaxResults;
+  query.options.min_score = kLeastScoreOfACopy;
+  query.options.time_limit = call.time_limit;
+  query.options.exclude_publisher = only_mine == false ? std::optional(own) : std::nullopt;
+  Outcome<search::SearchAnswer> answer = co_await call.site.node.searcher().search(std::move(query));
+  if (!answer) {
+    co_return answer.failure();
+  }
+  bool is_partial = answer->partial() || answer->results.size() == search::kMaxResults;
+  Json results = Json::array();
+  for (search::SearchResult& result : answer->results) {
+    std::vector<search::Listing>& listings = result.record.listings;
+    const bool is_listed_once =
+        result.record.id == call.id && std::ranges::count(listings, own, &search::Listing::publisher) == 1;
+    std::erase_if(listings, [&](const search::Listing& listing) {
+      return listing.publisher == own ? is_listed_once : only_mine == true;
+    });
+    // It then has one listing of each publisher, which may hide duplicates.
+    is_partial |= result.record.has_more_listings && is_listed_once;
+    if (!listings.empty()) {
+      results.push_back(describe(result));
+    }
+  }
+  co_return json_response({{"results", std::move(results)}, {"partial", is_partial}});
 }
 
 Reply get_image(Call call) {

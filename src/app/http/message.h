@@ -9,6 +9,7 @@
 
 #include "dht/reads/read_proof.h"
 #include "runtime/clock.h"
+#include "runtime/network.h"
 #include "search/outcome.h"
 
 namespace mosaic::app {
@@ -19,6 +20,8 @@ using search::Outcome;
 
 // A header that was not sent is empty.
 struct HttpRequest {
+  // The other end of the connection, which may be a proxy.
+  Address client{};
   std::string method;
   std::string path;
   // Still percent-encoded, without the question mark.
@@ -29,6 +32,7 @@ struct HttpRequest {
   std::string authorization;
   std::string content_type;
   std::string not_after;
+  std::string forwarded_for;
   std::string body;
   // How long its last bytes waited for this peer's thread. Zero if that was too short to tell.
   Duration waited{};
@@ -36,6 +40,10 @@ struct HttpRequest {
   std::function<bool()> client_has_gone = [] { return false; };
   // For a search. Its far round trip overlaps the upload and the reading of the picture.
   std::shared_ptr<dht::ReadProof> proof{};
+  // It came to the public port.
+  bool is_public = false;
+  // Counts it among its client's requests under way.
+  std::shared_ptr<void> place{};
 };
 
 struct HttpResponse {

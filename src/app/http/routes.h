@@ -61,6 +61,7 @@ using Reply = Task<Outcome<HttpResponse>>;
 Reply publish_image(Call call);
 Reply edit_listing(Call call);
 Reply search_images(Call call);
+Reply find_copies(Call call);
 Reply get_image(Call call);
 Reply get_own_listings(Call call);
 Reply get_thumbnail(Call call);

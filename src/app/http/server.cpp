@@ -12,8 +12,10 @@
 #include <boost/beast/http/read.hpp>
 #include <boost/beast/http/string_body.hpp>
 #include <list>
+#include <map>
 
 #include "app/asio_completion.h"
+#include "app/peer/addresses.h"
 #include "runtime/future.h"
 
 namespace mosaic::app {
@@ -36,11 +38,16 @@ constexpr Duration kAcceptPause = 100ms;
 // The kernel counts the time since an arrival in ticks.
 constexpr Duration kLongestTick = 10ms;
 
-HttpRequest head_of(const Parser& parser) {
+Address address_of(const tcp::endpoint& end) { return {end.address().to_v4().to_uint(), end.port()}; }
+
+HttpRequest head_of(const Parser& parser, Address client) {
   const auto& message = parser.get();
   const std::string_view target = message.target();
   const size_t mark = std::min(target.find('?'), target.size());
-  return {.method = message.method_string(),
+  // Some proxies add a line of their own.
+  const auto [first_forwarded, end_of_forwarded] = message.equal_range("X-Forwarded-For");
+  return {.client = client,
+          .method = message.method_string(),
           .path = std::string(target.substr(0, mark)),
           .query = std::string(target.substr(std::min(mark + 1, target.size()))),
           .host = message[http::field::host],
@@ -48,7 +55,8 @@ HttpRequest head_of(const Parser& parser) {
           .fetch_site = message["Sec-Fetch-Site"],
           .authorization = message[http::field::authorization],
           .content_type = message[http::field::content_type],
-          .not_after = message["Mosaic-Not-After"]};
+          .not_after = message["Mosaic-Not-After"],
+          .forwarded_for = first_forwarded == end_of_forwarded ? "" : std::prev(end_of_forwarded)->value()};
 }
 
 std::string serialize_head(const HttpResponse& response, bool keep_alive, std::string_view common_headers) {
@@ -116,7 +124,10 @@ class Connection {
     ErrorCode ignored;
     ignored = socket_.set_option(tcp::no_delay(true), ignored);
     ignored = socket_.non_blocking(true, ignored);
+    client_ = address_of(socket_.remote_endpoint(ignored));
   }
+
+  Address client() const { return client_; }
 
   Task<> serve() {
     while (co_await serve_request()) {
@@ -213,7 +224,8 @@ class Connection {
       co_return false;
     }
 
-    HttpRequest request = head_of(*parser_);
+    HttpRequest request = head_of(*parser_, client_);
+    origin_ = request.origin;
     const bool with_body = request.method != "HEAD";
     const Outcome<BodyLimit> limit = shared_.service.screen(request);
     // Reading the small body of a refused request keeps the connection usable.
@@ -295,7 +307,7 @@ class Connection {
       // Assigning to a string may keep its memory.
       std::ignore = std::exchange(response, HttpResponse::of(busy));
     }
-    const std::string head = serialize_head(response, keep_alive, shared_.service.common_headers());
+    const std::string head = serialize_head(response, keep_alive, shared_.service.common_headers(origin_));
     co_return co_await send(head, with_body ? response.bytes() : "");
   }
 
@@ -320,6 +332,8 @@ class Connection {
 
   Shared& shared_;
   tcp::socket socket_;
+  Address client_;
+  std::string origin_;
   boost::beast::flat_buffer buffer_{kBodyReadBytes};
   std::optional<Parser> parser_;
   Share body_share_{shared_.body_bytes_held, shared_.limits.body_bytes};
@@ -339,7 +353,10 @@ class Connections {
   static constexpr size_t kMaxRefusals = 64;
 
   Task<> run(std::list<Connection>::iterator connection) {
-    if (open_.size() <= shared_.limits.connections) {
+    const Address client = connection->client();
+    if (++open_by_host_[client.host] > shared_.limits.connections_of_a_stranger && !is_local(client)) {
+      // A refusal would hold the place for seconds.
+    } else if (open_.size() <= shared_.limits.connections) {
       co_await connection->serve();
     } else {
       co_await connection->refuse_and_close(
@@ -347,6 +364,9 @@ class Connections {
            fmt::format("this peer is at its limit of {} connections", shared_.limits.connections)});
     }
     open_.erase(connection);
+    if (--open_by_host_[client.host] == 0) {
+      open_by_host_.erase(client.host);
+    }
   }
 
   Task<> stop_stalled() {
@@ -361,6 +381,7 @@ class Connections {
 
   Shared shared_;
   std::list<Connection> open_;
+  std::map<uint32_t, size_t> open_by_host_;
   TaskScope tasks_;
 };
 
@@ -396,7 +417,8 @@ struct HttpServer::Listener {
   tcp::acceptor acceptor;
 };
 
-HttpServer::HttpServer(asio::io_context& io, Clock& clock, Address address, HttpLimits limits, IfAbsent if_absent) {
+HttpServer::HttpServer(asio::io_context& io, Clock& clock, Address address, HttpLimits limits, IfAbsent if_absent,
+                       std::string_view option) {
   try {
     tcp::acceptor acceptor(io, tcp::v4());
     acceptor.set_option(tcp::acceptor::reuse_address(true));
@@ -410,17 +432,14 @@ HttpServer::HttpServer(asio::io_context& io, Clock& clock, Address address, Http
     listener_ = std::make_unique<Listener>(Listener{clock, limits, std::move(acceptor)});
     listener_->acceptor.non_blocking(true);
   } catch (const boost::system::system_error& error) {
-    throw std::runtime_error(fmt::format("cannot serve HTTP on {}: {}. Choose another address with --http",
-                                         address.text(), error.code().message()));
+    throw std::runtime_error(fmt::format("cannot serve HTTP on {}: {}. Choose another address with {}", address.text(),
+                                         error.code().message(), option));
   }
 }
 
 HttpServer::~HttpServer() = default;
 
-Address HttpServer::address() const {
-  const tcp::endpoint bound = listener_->acceptor.local_endpoint();
-  return {bound.address().to_v4().to_uint(), bound.port()};
-}
+Address HttpServer::address() const { return address_of(listener_->acceptor.local_endpoint()); }
 
 Task<> HttpServer::serve(HttpService* service) {
   Connections connections({listener_->clock, *service, listener_->limits});

@@ -21,12 +21,14 @@ class HttpService {
   virtual Outcome<BodyLimit> screen(HttpRequest& request) = 0;
   // REQUIRES: `screen` accepted the request.
   virtual Task<HttpResponse> answer(HttpRequest request) = 0;
-  // Header lines for every response, each ending in CRLF.
-  virtual std::string common_headers() const { return {}; }
+  // Header lines for every response, each ending in CRLF. `origin` is that header of the request.
+  virtual std::string common_headers(std::string_view /*origin*/) const { return {}; }
 };
 
 struct HttpLimits {
   size_t connections = 4096;
+  // From one address on the Internet. A local one may be a proxy's.
+  size_t connections_of_a_stranger = SIZE_MAX;
   size_t header_bytes = size_t{32} * 1024;
   // Each takes far more memory than it does bytes.
   size_t header_lines = 256;
@@ -47,9 +49,9 @@ class HttpServer {
   // Whether the machine must have the address now, or the server may wait for it to come back.
   enum class IfAbsent : uint8_t { fail, wait };
 
-  // Takes the address at once. Throws std::runtime_error if it cannot.
+  // Takes the address at once. Throws std::runtime_error if it cannot, naming `option`.
   HttpServer(boost::asio::io_context& io, Clock& clock, Address address, HttpLimits limits = {},
-             IfAbsent if_absent = IfAbsent::fail);
+             IfAbsent if_absent = IfAbsent::fail, std::string_view option = "--http");
   ~HttpServer();
 
   // Tells the port if 0 was asked for.

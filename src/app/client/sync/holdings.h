@@ -62,6 +62,8 @@ struct Note {
   bool is_withdrawn = false;
   // A sync has begun to list its picture under another name, so this one may end.
   bool is_moving = false;
+  // A sync has begun to end it because its file was gone, so that ending keeps no file out.
+  bool is_gone = false;
 
   bool operator==(const Note&) const = default;
 };

@@ -20,6 +20,8 @@ std::optional<std::string> shared_text(const Entries& entries, size_t text) {
   return !entries.empty() && all(entries, agrees) ? std::optional(entries.front()->live->texts[text]) : std::nullopt;
 }
 
+bool was_deleted(const Entry& entry) { return !entry.live && entry.note && entry.note->is_gone; }
+
 class FileListing {
  public:
   FileListing(Situation& now, const File& file)
@@ -157,7 +159,8 @@ class FileListing {
     }
     const bool is_all_removed =
         file_.former_id_of_all && kept_.empty() && now_.holdings.at({name_, *file_.former_id_of_all}).is_removed();
-    return !removed.empty() || any(entries, has_this_name) || is_all_removed || is_rescan_of_removed(page);
+    const auto was_replaced_here = [&](const Entry& entry) { return has_this_name(entry) && !was_deleted(entry); };
+    return !removed.empty() || any(entries, was_replaced_here) || is_all_removed || is_rescan_of_removed(page);
   }
 
   // A rescan has two signs, its name and its look.
@@ -304,7 +307,8 @@ class FileListing {
             .since = own.note ? own.note->since : now_.run.number,
             .pages = static_cast<uint32_t>(file_.pages.size()),
             .features_version = vision::kFeaturesVersion,
-            .is_withdrawn = is_withdrawn};
+            .is_withdrawn = is_withdrawn,
+            .is_gone = was_deleted(own)};
   }
 
   void note(Key key, const Note& note) {

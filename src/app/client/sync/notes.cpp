@@ -40,7 +40,8 @@ void read_notes(PeerClient& peer, Holdings& into) {
                                     .pages = note.pages(),
                                     .features_version = note.features_version(),
                                     .is_withdrawn = note.withdrawn(),
-                                    .is_moving = note.moving()});
+                                    .is_moving = note.moving(),
+                                    .is_gone = note.gone()});
       }
     }
     after = page.at("next");
@@ -64,6 +65,7 @@ void NoteBatch::add(Key key, const Note& note) {
   encoded.set_features_version(note.features_version);
   encoded.set_withdrawn(note.is_withdrawn);
   encoded.set_moving(note.is_moving);
+  encoded.set_gone(note.is_gone);
   notes_.push_back(
       item_of(kListingKind, key.image.text() + search::to_hex(bytes_of(key.name)), encoded.SerializeAsString()));
 }

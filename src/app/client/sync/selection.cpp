@@ -40,6 +40,12 @@ fs::path path_below(const fs::path& folder, const fs::path& file) {
 
 Selection::Selection(const PublishOptions& options, Batch& batch) : options_(options), naming_(options.name_prefix) {
   find_inputs();
+  std::map<fs::path, fs::path> unreadable_parts;
+  for (size_t position = 0; position < inputs.size(); ++position) {
+    if (!inputs[position].problem.empty()) {
+      unreadable_parts[resolved(folders[position])] = inputs[position].path;
+    }
+  }
   is_one_file_ = inputs.size() == 1 && inputs.front().path == options.paths.front();
   if (!options.label.name.empty()) {
     if (inputs.size() > 1) {
@@ -59,6 +65,13 @@ Selection::Selection(const PublishOptions& options, Batch& batch) : options_(opt
   for (size_t position = 0; position < files.size(); ++position) {
     if (!given.contains(folders[position])) {
       folders_in_part_.emplace(files[position].collection, folders[position]);
+    }
+  }
+  for (const fs::path& path : given) {
+    if (is_folder(path) && (options.folder.empty() || resolved(options.folder) == resolved(path))) {
+      whole_folders_[collection_of(resolved(path), naming_)] = {path, unreadable_parts[resolved(path)]};
+    } else if (options.deletes) {
+      throw std::runtime_error(printable(fmt::format("--delete takes whole folders, and {} is none", path.string())));
     }
   }
 }
@@ -103,7 +116,10 @@ void Selection::apply_manifest(Batch& batch) {
     batch.add_rejection({.path = options_.manifest}, Rejected("bad_request", problem));
   }
   note_unused_columns(manifest);
-  if (std::ranges::any_of(manifest.rows, [](const ManifestRow& row) { return !row.label.name.empty(); })) {
+  has_bad_rows_ = !match.problems.empty();
+  has_names_in_rows_ =
+      std::ranges::any_of(manifest.rows, [](const ManifestRow& row) { return !row.label.name.empty(); });
+  if (has_names_in_rows_) {
     naming_ += std::string(2, '\0') + resolved_file(options_.manifest).string();
   }
   for (size_t position = 0; position < inputs.size(); ++position) {
@@ -211,6 +227,20 @@ void Selection::note_unread_files() {
       folders_in_part_.emplace(files[position].collection, folders[position]);
     }
   }
+}
+
+// A file that seems to have no row may have one of the bad ones.
+bool Selection::lacks_file_or_row_of(const Entry& entry) const {
+  return !names_.contains(entry.live->name) && whole_folders_.at(entry.note->collection).unreadable_part.empty() &&
+         !(has_bad_rows_ && unread_places_.contains(entry.note->place));
+}
+
+UndoRow Selection::undo_row_for(const Entry& entry) const {
+  const std::string name = entry.live->name.substr(std::min(prefixed("").size(), entry.live->name.size()));
+  return {.file = fs::absolute(whole_folders_.at(entry.note->collection).path / name).lexically_normal(),
+          .name = has_names_in_rows_ ? name : "",
+          .image = entry.key.image,
+          .texts = entry.live->texts};
 }
 
 bool Selection::may_be_of_unread_file(const Entry& entry) const {

@@ -4,11 +4,18 @@
 #include "app/client/image_commands.h"
 #include "app/client/manifest.h"
 #include "app/client/sync/plan.h"
+#include "app/client/sync/undo_file.h"
 
 namespace mosaic::app::client::sync {
 
 class Selection {
  public:
+  struct WholeFolder {
+    std::filesystem::path path;
+    // Empty if all of it could be listed.
+    std::filesystem::path unreadable_part;
+  };
+
   // Reports to the batch the rows that do not fit, and the files that have none. Throws std::runtime_error if nothing
   // may be published.
   Selection(const PublishOptions& options, Batch& batch);
@@ -19,6 +26,12 @@ class Selection {
   // Those that have no pages by now.
   void note_unread_files();
   bool may_be_of_unread_file(const Entry& entry) const;
+
+  // The collections of which no file was left out of the command.
+  const std::map<Collection, WholeFolder>& whole_folders() const { return whole_folders_; }
+  // These two REQUIRE a live listing of one of those.
+  bool lacks_file_or_row_of(const Entry& entry) const;
+  UndoRow undo_row_for(const Entry& entry) const;
 
   // These three go together.
   std::vector<InputFile> inputs;
@@ -37,6 +50,9 @@ class Selection {
   const PublishOptions& options_;
   bool is_one_file_ = false;
   std::string naming_;
+  bool has_bad_rows_ = false;
+  bool has_names_in_rows_ = false;
+  std::map<Collection, WholeFolder> whole_folders_;
   // The folders of which only some files were given.
   std::map<Collection, std::filesystem::path> folders_in_part_;
   std::set<std::string> unread_names_;

@@ -14,6 +14,26 @@ bool is_in_record(const Entry& entry) { return entry.live && entry.live->state !
 
 }  // namespace
 
+ClientRequest request_to_end(const Entry& entry, const Survey& survey) {
+  const std::string version = survey.version_of(entry.key);
+  return {.method = "DELETE",
+          .target = with_parameters(
+              "/v1/images/" + entry.key.image.text(),
+              {{"name", entry.live->name}, {"version", version.empty() ? search::Rank().text() : version}})};
+}
+
+bool save_unless_overtaken(PeerClient& peer, const ClientRequest& request) {
+  try {
+    peer.save(request);
+    return true;
+  } catch (const Rejected& rejected) {
+    if (rejected.code != "not_found") {
+      throw;
+    }
+    return false;
+  }
+}
+
 void Sender::send_notes(std::span<const Write> notes) {
   NoteBatch batch;
   bool has_listing_already = false;
@@ -34,16 +54,7 @@ void Sender::send_notes(std::span<const Write> notes) {
 }
 
 bool Sender::send(const Write& write, bool takes_name) {
-  const ClientRequest request = request_for(write, takes_name);
-  try {
-    worker_.peer.save(request);
-    return true;
-  } catch (const Rejected& rejected) {
-    if (rejected.code != "not_found") {
-      throw;
-    }
-    return false;
-  }
+  return save_unless_overtaken(worker_.peer, request_for(write, takes_name));
 }
 
 // It leaves out what the peer would keep or hand on anyway, so that an edit that has only just been made stands.
@@ -70,9 +81,7 @@ ClientRequest Sender::request_for(const Write& write, bool takes_name) const {
   const std::string image = "/v1/images/" + write.key.image.text();
   const std::string version = survey_.version_of(write.key);
   if (write.kind == Write::Kind::end) {
-    return {.method = "DELETE",
-            .target = with_parameters(
-                image, {{"name", own.live->name}, {"version", version.empty() ? search::Rank().text() : version}})};
+    return request_to_end(own, survey_);
   }
   if (write.kind == Write::Kind::withdraw) {
     return {.method = "PATCH",

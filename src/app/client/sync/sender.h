@@ -5,6 +5,11 @@
 
 namespace mosaic::app::client::sync {
 
+// It holds only for the version that the survey has read. REQUIRES: the entry is live.
+ClientRequest request_to_end(const Entry& entry, const Survey& survey);
+// False if the write's condition no longer holds.
+bool save_unless_overtaken(PeerClient& peer, const ClientRequest& request);
+
 // One file's requests. They throw as PeerClient does.
 class Sender {
  public:

@@ -35,6 +35,8 @@ void Survey::read_catalogue(PeerClient& peer) {
   for (const Json& item : peer.listings("")) {
     const Listing listing = listing_of(item, item.value("lost", false) ? Listing::State::lost : Listing::State::saved);
     holdings_.put({tag_of(listing.name), id_of(item)}, listing);
+    first_names_.insert(tag_of(listing.name));
+    first_images_.insert(id_of(item));
   }
   // They are written first and read last, so another sync's new listing is never seen without its note.
   read_notes(peer, holdings_);

@@ -31,6 +31,8 @@ class Survey {
   std::vector<Entry> of(ImageId image) const;
   Entry at(Key key) const;
   Holdings holdings() const;
+  // Whether its name or its image was listed before this sync.
+  bool was_in_catalogue(Key key) const { return first_names_.contains(key.name) || first_images_.contains(key.image); }
   // Whether the image's look is known to be in the network.
   bool has_look_of(ImageId image) const;
   // Of the listing as it was read, or else of the tombstone that covers it. Empty if the record had neither.
@@ -44,6 +46,8 @@ class Survey {
   std::map<Key, std::string> versions_;
   // For each record that has been read, the version of its removal under all names.
   std::map<ImageId, std::string> records_;
+  std::set<NameTag> first_names_;
+  std::set<ImageId> first_images_;
   std::set<Key> without_thumbnail_;
 };
 

@@ -6,6 +6,7 @@
 
 #include "app/client/output.h"
 #include "app/client/sync/advice.h"
+#include "app/client/sync/orphans.h"
 #include "app/client/sync/outcome.h"
 #include "app/client/sync/scout.h"
 #include "app/client/sync/sender.h"
@@ -38,6 +39,7 @@ class Sync {
     batch_.run_pass_over_rest(workers_, std::bind_front(&Sync::take_file, this));
     carry_out_plans();
     batch_.run_pass_over_rest(workers_, [&](BatchWorker&, size_t position) { return result_of(position); });
+    settle_orphans(selection_, plan_, survey_, options_, workers_, batch_);
   }
 
  private:
@@ -56,7 +58,7 @@ class Sync {
     try {
       survey_.read_catalogue(peer);
     } catch (const CommandError& error) {
-      if (!options_.dry_run || error.code != "unauthorized") {
+      if (!options_.dry_run || options_.deletes || error.code != "unauthorized") {
         throw;
       }
       fmt::print(stderr, "note: without the peer's token, the plan leaves out what follows from renames and rescans\n");
@@ -285,7 +287,11 @@ class Sync {
 }  // namespace
 
 void run_sync(Selection& selection, const PublishOptions& options, const PeerOptions& peer, Batch& batch) {
-  batch.run(selection.inputs, [&] { Sync(selection, options, peer, batch).run(); });
+  batch.run(selection.inputs, [&] {
+    if (!selection.inputs.empty() || options.deletes) {
+      Sync(selection, options, peer, batch).run();
+    }
+  });
 }
 
 }  // namespace mosaic::app::client::sync

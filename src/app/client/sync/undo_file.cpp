@@ -7,20 +7,12 @@
 #include <cstdio>
 #include <memory>
 
+#include "app/client/csv.h"
 #include "app/client/output.h"
 #include "app/user_folders.h"
 
 namespace mosaic::app::client::sync {
 namespace {
-
-// A spreadsheet takes no cell for a formula that begins with a space, and the manifest's reader drops that.
-std::string cell_of(std::string_view text) {
-  std::string cell = text.find_first_of("=+-@\t\r") == 0 ? "\" " : "\"";
-  for (const char letter : text) {
-    cell.append(letter == '"' ? 2 : 1, letter);
-  }
-  return cell + '"';
-}
 
 std::string table_of(const std::vector<UndoRow>& rows) {
   const bool has_names = std::ranges::any_of(rows, [](const UndoRow& row) { return !row.name.empty(); });
@@ -28,13 +20,13 @@ std::string table_of(const std::vector<UndoRow>& rows) {
   std::set<std::pair<std::filesystem::path, Texts>> seen;
   for (const UndoRow& row : rows) {
     if (row.is_for_one_page || seen.emplace(row.file, row.texts).second) {
-      const std::string file = cell_of(as_utf8(row.file.string()));
+      const std::string file = csv_cell(as_utf8(row.file.string()));
       table += row.is_for_one_page ? "" : file;
       for (const std::string& text : row.texts) {
-        table += ',' + cell_of(text);
+        table += ',' + csv_cell(text);
       }
       table += ',' + row.image.text() + ',' + (row.is_for_one_page ? file : "") +
-               (has_names ? ',' + cell_of(row.name) : "") + '\n';
+               (has_names ? ',' + csv_cell(row.name) : "") + '\n';
     }
   }
   return table;

@@ -1,7 +1,9 @@
 // What a visitor is told of each error. The peer's own messages are written for programmers.
 
+import { VIEWS } from "./views.js";
+
 const PASSING = {
-  busy: "The network is busy. Try again in a moment. If this lasts, the Network tab says why.",
+  busy: `The network is busy. Try again in a moment.${VIEWS.includes("network") ? " If this lasts, the Network tab says why." : ""}`,
   unreachable: "This peer did not answer. Check your connection and that the peer is running, then try again.",
   timeout: "This peer took too long to answer. Try again in a moment.",
 };

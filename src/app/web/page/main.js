@@ -1,13 +1,13 @@
 // Chooses the view, and hands dropped and pasted files to it.
 
+import "./copies.js";
 import { closeEditor } from "./editor.js";
 import { loadCollection } from "./mine.js";
 import { watchNetwork } from "./network.js";
 import { byId } from "./parts.js";
 import { chooseToPublish } from "./publish.js";
-import { searchBy } from "./search.js";
-
-const VIEWS = ["search", "mine", "network"];
+import { searchBy, searchById } from "./search.js";
+import { VIEWS } from "./views.js";
 
 const currentView = () => VIEWS.find((view) => location.hash === `#${view}`) ?? "search";
 
@@ -21,6 +21,7 @@ function showView() {
   }
   watchNetwork(current === "network" && !document.hidden);
   if (current === "mine") loadCollection();
+  if (location.hash.startsWith("#search?id=")) searchById(location.hash.slice("#search?id=".length));
 }
 
 function takeFiles(event, files) {
@@ -50,4 +51,5 @@ addEventListener("drop", (event) => {
   document.body.classList.remove("dragging");
   takeFiles(event, event.dataTransfer.files);
 });
+document.querySelector("nav").hidden = VIEWS.length === 1;
 showView();

@@ -1,7 +1,7 @@
 // Publishes a batch of files. It goes on, and its report stays, while another view is shown.
 
 import { access, askAgainIfRefused } from "./access.js";
-import { token, write } from "./api.js";
+import { ApiError, token, write } from "./api.js";
 import { describeError, isPassing } from "./errors.js";
 import { checkTexts, fieldsToSend } from "./label.js";
 import { noteVersions } from "./late.js";

@@ -3,42 +3,23 @@
 import { request } from "./api.js";
 import { describeError, isPassing } from "./errors.js";
 import { marker } from "./marker.js";
-import { button, byId, count, element, foreignText, listing, notice, picture } from "./parts.js";
+import { button, byId, count, element, foreignText, notice, picture } from "./parts.js";
 import { upright } from "./preview.js";
+import { resultCard } from "./result.js";
 import { thumbnail } from "./thumbnails.js";
 
 const FIRST_RESULTS = 30;
 const MOST_RESULTS = 200;
-const VERDICTS = {
-  identical: ["Identical", "The very same picture."],
-  copy: ["Copy", "The same picture, edited."],
-  similar: ["Similar", "Some details match, but too few to call it a copy."],
-};
 
 let running = new AbortController();
 let chosen = null;
 let preview = "";
 
-const figure = (content, caption) => element("figure", {}, content, element("figcaption", {}, caption));
-
-function resultCard(result) {
-  const [verdict, meaning] = VERDICTS[result.match];
-  const pair = element(
-    "div",
-    { className: "pair" },
-    figure(picture(preview, "Your picture", result.query_area), "Yours"),
-    figure(thumbnail(result.id, { description: "The picture found", area: result.result_area }), "Found"),
-  );
-  const words = element(
-    "div",
-    {},
-    element("p", {}, element("span", { className: `verdict ${result.match}` }, verdict), " ", meaning),
-    element("p", { className: "quiet" }, `Score ${result.score.toFixed(2)}`, result.mirrored && ", mirrored"),
-    result.listings.map((each) => listing(each, `Publisher ${each.publisher.slice(0, 12)}`)),
-    result.more_listings && element("p", { className: "quiet" }, "And more listings, which the command ", element("code", {}, `mosaic get ${result.id}`), " shows."),
-  );
-  return element("li", { className: "card result" }, pair, words);
-}
+// What is searched by is a file, or else has the `id` of a published image.
+const cardFor = (file) => (result) =>
+  file.id ?
+    resultCard(result, thumbnail(file.id, { description: "The picture searched by", area: result.query_area }), "Searched by")
+  : resultCard(result, picture(preview, "Your picture", result.query_area), "Yours");
 
 function summary(answer, isCut) {
   const similar = answer.results.filter((result) => result.match === "similar").length;
@@ -101,17 +82,18 @@ async function search(file, region, wanted = FIRST_RESULTS) {
   if (isFirst) {
     results.replaceChildren();
     more.replaceChildren();
-    showControls(file, region);
+    if (file.id) byId("search-part").replaceChildren();
+    else showControls(file, region);
   }
   progress.replaceChildren(notice("", subject(), "Searching…"));
   try {
     const query = { k: wanted, ...(region && { region: regionText(region) }) };
-    const answer = await request("POST", "search", { query, file, signal });
+    const answer = await request("POST", "search", file.id ? { query: { ...query, id: file.id }, signal } : { query, file, signal });
     const isCut = answer.results.length === wanted;
     const paging = answer.pages && ` Only page or frame ${answer.page} of this file's ${answer.pages} was searched for.`;
     status.replaceChildren(answer.partial ? partialWarning(answer, retry()) : "", notice("", subject(), summary(answer, isCut), paging));
     const { scrollY } = window;
-    results.replaceChildren(...answer.results.map(resultCard));
+    results.replaceChildren(...answer.results.map(cardFor(file)));
     more.replaceChildren(
       !isCut ? ""
       : wanted < MOST_RESULTS ? button("Show more results", () => search(file, region, Math.min(3 * wanted, MOST_RESULTS)))
@@ -121,11 +103,20 @@ async function search(file, region, wanted = FIRST_RESULTS) {
   } catch (error) {
     if (signal.aborted) return;
     const passing = isPassing(error);
-    progress.replaceChildren(notice(passing ? "warning" : "error", subject(), describeError(error), passing && retry()));
+    const isUnknown = file.id && ["not_found", "bad_request"].includes(error.code);
+    const words = isUnknown ? "It is not published, or the link is incomplete." : describeError(error);
+    progress.replaceChildren(notice(passing ? "warning" : "error", subject(), words, passing && retry()));
   }
 }
 
+export function searchById(id) {
+  chosen = null;
+  if (id) search({ id, name: "The linked picture" });
+}
+
 export async function searchBy(file) {
+  // The link would otherwise stand for these results.
+  if (location.hash.includes("?")) location.hash = "#search";
   chosen = file;
   const shown = await upright(file);
   if (chosen !== file) return;

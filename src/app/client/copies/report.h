@@ -1,0 +1,21 @@
+// The forms in which `mosaic copies` prints what it has found.
+#pragma once
+
+#include "app/client/copies/matches.h"
+
+namespace mosaic::app::client::copies {
+
+struct Report {
+  std::vector<Match> matches;
+  // Of all duplicates. Only those that `matches` name are shown.
+  std::vector<Json> groups;
+  // Own listings whose images may have further copies.
+  Json partial = Json::array();
+  size_t images = 0;
+
+  Json json() const;
+  std::string csv() const;
+  std::string text() const;
+};
+
+}  // namespace mosaic::app::client::copies

@@ -1,0 +1,3 @@
+// The public port serves this in the place of views.js.
+
+export const VIEWS = ["search"];

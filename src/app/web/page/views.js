@@ -1,0 +1,1 @@
+export const VIEWS = ["search", "mine", "copies", "network"];
