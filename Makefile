@@ -31,6 +31,7 @@ configure:
 test: programs
 	@scripts/install-packages $(TEST_PACKAGES) $(if $(filter bugs,$(ALSO)),$(BUG_TEST_PACKAGES)) \
 	  $(if $(filter lint,$(ALSO)),$(LINT_PACKAGES))
+	ninja -C build -j $(JOBS) mosaic-later level-samples
 	@$(PYTHON) scripts/run_checks.py --also $(ALSO)
 
 # These mostly wait for the peers' own timers, so many run at once.
