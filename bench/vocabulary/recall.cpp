@@ -7,6 +7,7 @@
 #include <cmath>
 #include <ctime>
 #include <iostream>
+#include <map>
 #include <numeric>
 #include <unordered_set>
 
@@ -52,6 +53,11 @@ struct Tally {
   double planning_us = 0;
 };
 
+double mean_of(std::span<const Tally> tallies, double Tally::* field) {
+  return std::transform_reduce(tallies.begin(), tallies.end(), 0.0, std::plus(), std::mem_fn(field)) /
+         static_cast<double>(tallies.size());
+}
+
 Codes codes_of(const vision::Features& features) {
   Codes codes(features.descriptors.size());
   std::ranges::transform(features.descriptors, codes.begin(), vision::encode);
@@ -95,6 +101,7 @@ class Trial {
       unrelated[i] = {corpus_.unrelated((2 * i) + options_.half, i * 7919 % corpus_.preloaded()), UINT64_MAX};
     }
     report("unrelated", unrelated);
+    report_lone_descriptors();
   }
 
  private:
@@ -162,6 +169,9 @@ class Trial {
       std::vector<std::vector<WholeIndex::Posting>> batch(std::min(in_batch, order.size() - first));
       in_parallel(options_.threads, batch.size(), [&](size_t i) { batch[i] = postings_of(order[first + i]); });
       index_.add(batch);
+      for (const std::vector<WholeIndex::Posting>& postings : batch) {
+        lone_.push_back({postings[lone_.size() % postings.size()], index_.vocabulary().retirements().size()});
+      }
       while (split_long_words()) {
       }
     }
@@ -284,10 +294,7 @@ class Trial {
   void report(std::string_view kind, std::span<const tools::load::EditedCopy> queries) const {
     std::vector<Tally> tallies(queries.size());
     in_parallel(options_.threads, queries.size(), [&](size_t i) { tallies[i] = search_for(queries[i]); });
-    const auto mean = [&](double Tally::* field) {
-      return std::transform_reduce(tallies.begin(), tallies.end(), 0.0, std::plus(), std::mem_fn(field)) /
-             static_cast<double>(tallies.size());
-    };
+    const auto mean = [&](double Tally::* field) { return mean_of(tallies, field); };
     fmt::print(
         "{} {}: recall@1 {:.4f}, false copies {:.4f}, {:.0f} teams, {:.0f} words, {:.0f} lookups, {:.1f} records, "
         "planned in {:.0f} us\n",
@@ -295,12 +302,43 @@ class Trial {
         mean(&Tally::lookups), mean(&Tally::records), mean(&Tally::planning_us));
   }
 
+  // Whether an exhaustive search by one exact descriptor asks the word in which its posting has come to lie.
+  void report_lone_descriptors() const {
+    const index::Vocabulary& vocabulary = index_.vocabulary();
+    std::vector<Tally> tallies(lone_.size());
+    in_parallel(options_.threads, lone_.size(), [&](size_t i) {
+      const WholeIndex::Posting& posting = lone_[i].posting;
+      const search::Body query{.codes = {posting.code}};
+      const search::LookupPlan plan = search::plan_lookups(
+          query.codes, search::budget_for(query, {.exhaustive = true}, vocabulary.rough_word_count()), vocabulary);
+      const index::Word word = vocabulary.word_for(posting.code, {}, posting.word);
+      tallies[i] = {.found = static_cast<double>(std::ranges::count(plan, word, &search::PlannedLookup::word)),
+                    .lookups = static_cast<double>(plan.size())};
+    });
+    std::map<size_t, std::vector<Tally>> by_thousands;
+    for (size_t i = 0; i < lone_.size(); ++i) {
+      by_thousands[(vocabulary.retirements().size() - lone_[i].splits_before) / 1000].push_back(tallies[i]);
+    }
+    for (const auto& [thousands, some] : by_thousands) {
+      fmt::print("{} exact descriptors, {} to {} splits after their filing: {:.2f}% missed, {:.0f} lookups\n",
+                 some.size(), 1000 * thousands, (1000 * thousands) + 999, 100 * (1 - mean_of(some, &Tally::found)),
+                 mean_of(some, &Tally::lookups));
+    }
+  }
+
+  // One posting of each image.
+  struct Lone {
+    WholeIndex::Posting posting;
+    size_t splits_before = 0;
+  };
+
   const Options& options_;
   const tools::load::Corpus corpus_;
   const std::vector<tools::load::EditedCopy> hard_;
   const std::vector<tools::load::EditedCopy> easy_;
   const std::unordered_set<uint64_t> originals_;
   WholeIndex index_;
+  std::vector<Lone> lone_;
 };
 
 }  // namespace

@@ -23,8 +23,6 @@ constexpr float kLeastOdds = 0.08F;
 // own centre.
 constexpr float kPathPower = 0.7F;
 constexpr float kTypicalDistance = 45.0F;
-// Words that weigh less than this share of their code's heaviest are left out.
-constexpr float kLeastShare = 0.04F;
 // Each step at a split waits for the one before it, so it is taken for so many paths side by side.
 constexpr size_t kPathsAtOnce = 8;
 // Enough to overlap their reads of centres, and so few that their paths stay in the nearest cache.
@@ -266,7 +264,7 @@ void unite_repeats(std::vector<WordGuess>& guesses, size_t first) {
 }
 
 // Appends the guesses for all the ends of one code's paths.
-void weigh(std::span<const Path* const> ends, std::vector<WordGuess>& guesses) {
+void weigh(std::span<const Path* const> ends, float least_share, std::vector<WordGuess>& guesses) {
   float most = -INFINITY;
   float all_chances = 0;
   bool any_merged = false;
@@ -283,7 +281,7 @@ void weigh(std::span<const Path* const> ends, std::vector<WordGuess>& guesses) {
     const float weight = rough_exp(log_weight_of(*end) - most);
     all_weights += weight;
     guesses[kept] = {end->word, weight, end->striped, end->own};
-    kept += weight >= (end->own ? 0 : kLeastShare) ? 1 : 0;
+    kept += weight >= (end->own ? 0 : least_share) ? 1 : 0;
   }
   guesses.resize(kept);
   if (any_merged) {
@@ -299,7 +297,7 @@ void weigh(std::span<const Path* const> ends, std::vector<WordGuess>& guesses) {
 }  // namespace
 
 WordGuesses::WordGuesses(const Vocabulary& vocabulary, std::span<const vision::Code> codes,
-                         std::span<const float> least_chances) {
+                         std::span<const float> least_chances, float least_share) {
   guesses_.reserve(kUsualGuesses * codes.size());
   starts_.reserve(codes.size() + 1);
   starts_.push_back(0);
@@ -319,7 +317,7 @@ WordGuesses::WordGuesses(const Vocabulary& vocabulary, std::span<const vision::C
       sorted[--bounds[end.position - first]] = &end;
     }
     for (size_t i = 0; i < count; ++i) {
-      weigh(std::span(sorted).subspan(bounds[i], bounds[i + 1] - bounds[i]), guesses_);
+      weigh(std::span(sorted).subspan(bounds[i], bounds[i + 1] - bounds[i]), least_share, guesses_);
       starts_.push_back(static_cast<uint32_t>(guesses_.size()));
     }
   }

@@ -23,9 +23,13 @@ struct WordGuess {
 // Takes all of an image's codes at once, so that their reads of memory overlap.
 class WordGuesses {
  public:
+  static constexpr float kLeastShare = 0.04F;
+
   // A code's path is followed across a border only while its chance is at least the code's `least_chances`. The work
   // for each level of the vocabulary is therefore at most one split for each code, plus the inverse of that chance.
-  WordGuesses(const Vocabulary& vocabulary, std::span<const vision::Code> codes, std::span<const float> least_chances);
+  // Words that weigh less than `least_share` of their code's heaviest are left out.
+  WordGuesses(const Vocabulary& vocabulary, std::span<const vision::Code> codes, std::span<const float> least_chances,
+              float least_share = kLeastShare);
 
   // Of the code at this position: distinct words, of which one is its own. The heaviest comes first.
   std::span<const WordGuess> of(size_t position) const {

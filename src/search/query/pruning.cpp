@@ -40,11 +40,21 @@ constexpr size_t kContendersForEachLookup = 3;
 constexpr size_t kUsualWords = 6;
 // The mean descriptor's paths are followed down to this chance, and a likelier one's further.
 constexpr float kLeastChance = 1.0F / 16;
+// Publishers follow fainter paths than that, and later splits carry a posting into words that weigh little. One in
+// fifty lies there. An exhaustive search of a few descriptors cannot spare those, and lowers both limits up to this
+// far.
+constexpr float kMostWidening = 8;
 
 using Role = PlannedLookup::Role;
 
+// As far as the budget has lookups for the paths.
+float widening_for(size_t descriptors, const LookupBudget& budget) {
+  const float lookups_each = static_cast<float>(budget.lookups) / static_cast<float>(descriptors);
+  return budget.exhaustive ? std::clamp(lookups_each * kLeastChance, 1.0F, kMostWidening) : 1;
+}
+
 index::WordGuesses guess_words(std::span<const Prospect> prospects, std::span<const vision::Code> all_codes,
-                               const index::Vocabulary& vocabulary) {
+                               float widening, const index::Vocabulary& vocabulary) {
   float mean_chance = 0;
   for (const Prospect& prospect : prospects) {
     mean_chance += prospect.chance / static_cast<float>(prospects.size());
@@ -53,9 +63,9 @@ index::WordGuesses guess_words(std::span<const Prospect> prospects, std::span<co
   std::vector<float> least_chances(prospects.size());
   for (size_t i = 0; i < prospects.size(); ++i) {
     codes[i] = all_codes[prospects[i].position];
-    least_chances[i] = kLeastChance * mean_chance / prospects[i].chance;
+    least_chances[i] = kLeastChance / widening * mean_chance / prospects[i].chance;
   }
-  return {vocabulary, codes, least_chances};
+  return {vocabulary, codes, least_chances, index::WordGuesses::kLeastShare / widening};
 }
 
 // The lookups that a search might make: those that are not certain are still spare. Weighs the words of the likeliest
@@ -79,7 +89,7 @@ LookupPlan list_choices(std::span<const vision::Code> codes, LookupBudget budget
   for (std::span<const Prospect> rest = prospects; !rest.empty() && wanted > 0;) {
     const std::span<const Prospect> batch = rest.first(std::min(wanted, rest.size()));
     rest = rest.subspan(batch.size());
-    const index::WordGuesses guesses = guess_words(batch, codes, vocabulary);
+    const index::WordGuesses guesses = guess_words(batch, codes, widening_for(codes.size(), budget), vocabulary);
     for (size_t i = 0; i < batch.size(); ++i) {
       const auto lookup_of = [&prospect = batch[i]](const index::WordGuess& guess, Role role) {
         return PlannedLookup{guess.word, prospect.chance * guess.weight, prospect.position, role};
