@@ -23,6 +23,7 @@ struct Settings {
   std::filesystem::path data;
   std::string listen = "127.0.0.1:0";
   size_t words = 64;
+  uint32_t vocabulary_words = 1;
   size_t images = 100'000;
   size_t images_per_sync = 4;
   size_t lookups_per_search = 100;
@@ -155,7 +156,8 @@ std::vector<Query> read_queries(const Settings& settings, const vision::Centres&
     if (file.truth(i) < settings.images) {
       Query& query = queries.emplace_back(Query{.original = image_key(file.truth(i))});
       for (const vision::Code& code : codes) {
-        query.lookups.push_back({.word = word_key(words.nearest(code).index), .code = code});
+        query.lookups.push_back(
+            {.word = word_key(words.nearest(code).index), .code = code, .vocabulary_words = settings.vocabulary_words});
       }
     }
   }
@@ -226,6 +228,7 @@ int main(int argc, char** argv) try {
   app.add_option("data", settings.data, "Folder for the store")->required();
   app.add_option("--listen", settings.listen, "The runtime binds a socket, which is not used");
   app.add_option("--words", settings.words)->check(CLI::PositiveNumber);
+  app.add_option("--vocabulary-words", settings.vocabulary_words, "Scan as deeply as in a network with so many words");
   app.add_option("--images", settings.images, "Beyond the collection's size, it repeats under new keys")
       ->check(CLI::PositiveNumber);
   app.add_option("--images-per-sync", settings.images_per_sync)->check(CLI::PositiveNumber);

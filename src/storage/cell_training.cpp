@@ -26,6 +26,8 @@ constexpr size_t kMaxLeavesOfOneLevel = 48;
 constexpr size_t kMaxLeavesOfTwoLevels = 20'000;
 // The root is read by every lookup and so stays in the cache, which makes its centres cheaper than the others.
 constexpr double kRootWidening = 2;
+// Three greedy steps often end far from a code. This is worth scanning half as much again, and a wider one little more.
+constexpr Beam kPlacingOfThreeLevels{.branches = 4, .twigs = 8};
 constexpr int kRandomBits = std::bit_width(std::minstd_rand::max());
 
 size_t child_count(size_t samples, size_t levels_left, bool is_root) {
@@ -99,7 +101,9 @@ TreeShape train_tree(std::vector<const Code*> sample, uint64_t list_length, uint
   const size_t leaves = sample.size() / kSamplesPerLeaf;
   size_t levels = 1 + (leaves > kMaxLeavesOfOneLevel ? 1 : 0) + (leaves > kMaxLeavesOfTwoLevels ? 1 : 0);
   std::minstd_rand random(seed);
-  TreeShape shape{.trained_length = list_length, .centres = {train_children(sample, 1, random)[0]}};
+  TreeShape shape{.trained_length = list_length,
+                  .centres = {train_children(sample, 1, random)[0]},
+                  .placing = levels == 3 ? kPlacingOfThreeLevels : Beam{}};
   for (std::vector<Sample> level{sample}; levels > 0; --levels) {
     shape.first_twig = static_cast<uint32_t>(shape.first_child.size());
     std::vector<Sample> next_level;

@@ -22,6 +22,15 @@ enum class Grain : uint8_t { twigs, leaves };
 inline constexpr size_t kMaxFollowedTwigs = 64;
 inline constexpr size_t kMaxChildren = 256;
 
+// How many of the nearest nodes a descent keeps on each level.
+struct Beam {
+  // Above the twigs.
+  uint8_t branches = 1;
+  uint8_t twigs = 1;
+
+  bool operator==(const Beam&) const = default;
+};
+
 // A tree as it is trained and stored. Nodes are numbered level by level from the root, and all leaves are on the last.
 struct TreeShape {
   uint64_t trained_length = 0;
@@ -32,6 +41,8 @@ struct TreeShape {
   std::vector<vision::Code> centres;
   // For each twig: the mean squared distance of its codes from its centre.
   std::vector<uint16_t> spreads;
+  // A code's home among the leaves is the nearest one of the twigs that this reaches.
+  Beam placing;
 
   // The body of a cells file.
   std::string bytes() const;
@@ -42,8 +53,7 @@ class CellTree {
  public:
   struct Leaf {
     Cell cell;
-    // Its place among the twigs that were searched.
-    uint8_t twig_place;
+    Cell twig;
   };
 
   // One twig with one leaf, for a list that is too short to train on.
@@ -53,14 +63,19 @@ class CellTree {
 
   CellTree(const TreeShape& shape, std::shared_ptr<const StoredFile> file);
 
-  // These write where postings with the codes belong: their homes. `leaves_of` is for codes whose twig is `twig`.
-  void twigs_of(std::span<const vision::Code* const> codes, std::span<Cell> twigs) const;
+  // These write where postings with the codes belong in a run of this grain: their homes. `leaves_of` is for codes
+  // whose twig is `twig`.
+  void twigs_of(std::span<const vision::Code* const> codes, Grain grain, std::span<Cell> twigs) const;
   void leaves_of(std::span<const vision::Code* const> codes, Cell twig, std::span<Cell> leaves) const;
+  // Whether a code has the same twig in runs of both grains.
+  bool has_same_twigs(Grain one, Grain other) const { return one == other || placing_ == Beam{}; }
   // These write the code's home and then other near cells, nearest first, and return the part that they filled.
   // REQUIRES: room for at least one, and for at most kMaxFollowedTwigs twigs and kMaxChildren leaves.
-  std::span<Cell> twigs_near(const vision::Code& code, std::span<Cell> twigs) const;
+  std::span<Cell> twigs_near(const vision::Code& code, size_t branches, std::span<Cell> twigs) const;
   std::span<Leaf> leaves_near(const vision::Code& code, std::span<const Cell> twigs, std::span<Leaf> leaves) const;
   void prefetch_twig(Cell twig) const;
+  // One that is wide enough to choose so many leaves well.
+  Beam beam_for(size_t leaves) const;
 
   size_t cell_count(Grain grain) const {
     return grain == Grain::twigs ? twigs_.size() : nodes_.back().first_child - first_leaf_;
@@ -93,6 +108,7 @@ class CellTree {
   };
 
   std::span<const vision::CentreBlock> children(uint32_t node) const;
+  Leaf home_of(const vision::Code& code) const;
   // Calls `take` with the nearest children of `parents` and their parents' places, starting with the home.
   template <typename Take>
   void nearest_children(const vision::Code& code, std::span<const uint32_t> parents, size_t wanted, Take take) const;
@@ -103,6 +119,7 @@ class CellTree {
   uint32_t first_leaf_;
   std::vector<Twig> twigs_;
   uint64_t trained_length_;
+  Beam placing_;
   std::shared_ptr<const StoredFile> file_;
 };
 

@@ -15,7 +15,8 @@ constexpr size_t kStepBytes = size_t{64} * 1024;
 
 }  // namespace
 
-void CellWriter::add_input(const Run& run, bool copy_cells) {
+void CellWriter::add_input(const Run& run, bool has_cells) {
+  const bool copy_cells = has_cells && run.tree().get() == &tree_ && tree_.has_same_twigs(run.grain(), grain_);
   const uint32_t postings = run.row_count(RowKind::posting);
   inputs_.push_back({.run = &run, .copy_cells = copy_cells, .new_indexes = std::vector(postings, kLeftOut)});
   inputs_.back().twigs.reserve(copy_cells ? 0 : postings);
@@ -25,7 +26,7 @@ void CellWriter::find_twigs(Input& input, uint32_t through) {
   while (input.twigs.size() <= through) {
     const size_t first = input.twigs.size();
     input.twigs.resize(std::min(first + Run::kCodesAtOnce, input.new_indexes.size()));
-    input.run->find_twigs(tree_, static_cast<uint32_t>(first), std::span(input.twigs).subspan(first));
+    input.run->find_twigs(tree_, grain_, static_cast<uint32_t>(first), std::span(input.twigs).subspan(first));
   }
 }
 

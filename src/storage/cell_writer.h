@@ -16,8 +16,8 @@ class CellWriter {
  public:
   CellWriter(const CellTree& tree, Grain grain) : tree_(tree), grain_(grain), new_in_twig_(twig_count()) {}
 
-  // Inputs are numbered in the order of these calls. `copy_cells` requires that the run has cells in this tree.
-  void add_input(const Run& run, bool copy_cells);
+  // Inputs are numbered in the order of these calls. Without `has_cells` the run's cells are not read.
+  void add_input(const Run& run, bool has_cells);
   // Call it for each posting that the segment keeps.
   void place(size_t input, uint32_t old_index, uint32_t new_index) {
     Input& from = inputs_[input];

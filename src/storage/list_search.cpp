@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 
 #include "storage/cell_training.h"
 #include "storage/prefetch.h"
@@ -11,7 +12,12 @@ namespace {
 
 constexpr size_t kLeavesPerTwoEfforts = 3;
 constexpr size_t kHitsPerLeaf = 4;
-constexpr size_t kLeavesPerTwig = 3;
+// Cells shrink as a collection grows, while an edit moves a code as far as ever. So each unit of effort scans at least
+// this share of the square root of the images, which tells from about three million on. See journal/density.md.
+constexpr double kPostingsPerRootOfImages = 1.0 / 12;
+constexpr double kPostingsPerImage = 300;
+// Of a run whose cells are twigs. That is a larger share of it than any lookup scans of the others.
+constexpr size_t kMostScannedTwigs = 24;
 // Cells other than the code's home are skipped once this many signatures for each wanted leaf are to be compared.
 constexpr size_t kMaxSignaturesPerLeaf = 5 * kPostingsPerLeaf;
 // No tree can divide a code that thousands of images share. A cell of this size in which that many signatures, evenly
@@ -24,7 +30,7 @@ constexpr size_t kSpareCandidates = 2;
 // Without a trained tree, the background is the mean distance to this many postings of the longest run.
 constexpr uint32_t kBystanders = 8;
 // Asking for more at once gains nothing: the processor drops the requests that it has no room for.
-constexpr size_t kStretchesAhead = 3;
+constexpr uint32_t kSignaturesAhead = 320;
 constexpr uint32_t kMostPrefetchedSignatures = 512;
 
 // The smaller the part, the longer it stays cached as a store outgrows memory.
@@ -66,6 +72,19 @@ bool repeats_one_code(const CellContents& cell) {
   return same == kSignaturesTested;
 }
 
+size_t leaves_for(const PostingList& list, const Lookup& lookup) {
+  size_t leaves = lookup.effort * kLeavesPerTwoEfforts / 2;
+  // Twins lie in the code's home.
+  if (!lookup.twins.is_on()) {
+    const auto length = static_cast<double>(std::max<uint64_t>(list.length(), 1));
+    const double images = length * lookup.vocabulary_words / kPostingsPerImage;
+    const double share = lookup.effort * kPostingsPerRootOfImages * std::sqrt(images) / length;
+    const auto for_density = static_cast<size_t>(share * static_cast<double>(list.tree()->cell_count(Grain::leaves)));
+    leaves = std::max({leaves, for_density, lookup.wanted_hits / kHitsPerLeaf});
+  }
+  return std::clamp<size_t>(leaves, 1, kMaxChildren);
+}
+
 size_t whole_blocks(size_t count) { return (count + kDifferenceBlock - 1) / kDifferenceBlock * kDifferenceBlock; }
 
 }  // namespace
@@ -74,10 +93,7 @@ void ListSearch::choose_twigs(const PostingList& list, const Lookup& lookup) {
   list_ = &list;
   lookup_ = &lookup;
   draw_ = lookup.twins.is_on() ? 0 : hash64(bytes_of(lookup.code));
-  const size_t leaves_for_hits = lookup.twins.is_on() ? 0 : lookup.wanted_hits / kHitsPerLeaf;
-  wanted_leaves_ =
-      std::clamp<size_t>(std::max(lookup.effort * kLeavesPerTwoEfforts / 2, leaves_for_hits), 1, kMaxChildren);
-  const size_t wanted_twigs = std::min(1 + (wanted_leaves_ / kLeavesPerTwig), kMaxFollowedTwigs);
+  wanted_leaves_ = leaves_for(list, lookup);
 
   descents_.clear();
   for (const Run* run : list.runs()) {
@@ -85,7 +101,8 @@ void ListSearch::choose_twigs(const PostingList& list, const Lookup& lookup) {
     if (run->row_count(RowKind::posting) > 0 && std::ranges::find(descents_, tree, &Descent::tree) == descents_.end()) {
       Descent& descent = descents_.emplace_back();
       descent.tree = tree;
-      for (const Cell twig : tree->twigs_near(lookup.code, std::span(descent.twigs).first(wanted_twigs))) {
+      const Beam beam = tree->beam_for(wanted_leaves_);
+      for (const Cell twig : tree->twigs_near(lookup.code, beam.branches, std::span(descent.twigs).first(beam.twigs))) {
         tree->prefetch_twig(twig);
         ++descent.twig_count;
       }
@@ -103,21 +120,15 @@ void ListSearch::choose_cells() {
 void ListSearch::choose_cells_of(const Descent& descent) {
   const CellTree& tree = *descent.tree;
   const std::span<const Cell> twigs = std::span(descent.twigs).first(descent.twig_count);
-  std::array<Signature, kMaxFollowedTwigs> queries;
-  for (size_t place = 0; place < twigs.size(); ++place) {
-    queries[place] = signature_kernels().sign(lookup_->code, tree.centre(twigs[place]));
-  }
-  const auto add_stretches = [&](Grain grain, Cell cell, size_t twig_place, bool home) {
+  const auto bearing = signature_kernels().bearing;
+  const auto add_stretches = [&](Grain grain, Cell cell, Cell twig, bool home) {
+    const Bearing query = bearing(lookup_->code, tree.centre(twig));
     for (const Run* run : list_->runs()) {
       if (run->tree().get() == &tree && run->grain() == grain) {
         const std::string_view entry = run->cell_entry(cell);
         __builtin_prefetch(entry.data());
         run->announce(entry, cold_parts.cell_entries);
-        stretches_.push_back({.run = run,
-                              .cell = cell,
-                              .home = home,
-                              .centre = &tree.centre(twigs[twig_place]),
-                              .query = queries[twig_place]});
+        stretches_.emplace_back(run, &tree.centre(twig), query, cell, home);
       }
     }
   };
@@ -126,48 +137,44 @@ void ListSearch::choose_cells_of(const Descent& descent) {
   if (std::ranges::any_of(list_->runs(), uses_leaves)) {
     std::array<CellTree::Leaf, kMaxChildren> leaves;
     for (const CellTree::Leaf& leaf : tree.leaves_near(lookup_->code, twigs, std::span(leaves).first(wanted_leaves_))) {
-      add_stretches(Grain::leaves, leaf.cell, leaf.twig_place, &leaf == leaves.data());
+      add_stretches(Grain::leaves, leaf.cell, leaf.twig, &leaf == leaves.data());
     }
   }
-  for (size_t place = 0; place < twigs.size(); ++place) {
-    add_stretches(Grain::twigs, twigs[place], place, place == 0);
+  for (const Cell twig : twigs.first(std::min(twigs.size(), kMostScannedTwigs))) {
+    add_stretches(Grain::twigs, twig, twig, twig == twigs.front());
   }
 }
 
+// A deep lookup has hundreds of stretches. They are set field by field and never moved, since copying what has just
+// been written makes the processor wait.
 void ListSearch::locate_cells() {
   compared_ = 0;
-  size_t kept = 0;
   for (Stretch& stretch : stretches_) {
-    stretch.contents = stretch.run->cell(stretch.cell);
-    stretch.sampled =
-        !lookup_->twins.is_on() && stretch.run->tree()->trained_length() > 0 && repeats_one_code(stretch.contents);
-    if (stretch.sampled) {
-      const uint32_t start = (draw_ >> 32) % (stretch.contents.count - kSampledSignatures + 1);
-      stretch.contents = {stretch.contents.signatures + start, stretch.contents.row_indexes + start,
-                          kSampledSignatures};
+    const CellContents cell = stretch.run->cell(stretch.cell);
+    const bool is_sampled =
+        repeats_one_code(cell) && !lookup_->twins.is_on() && stretch.run->tree()->trained_length() > 0;
+    const uint32_t start = is_sampled ? (draw_ >> 32) % (cell.count - kSampledSignatures + 1) : 0;
+    uint32_t count = is_sampled ? kSampledSignatures : cell.count;
+    if (!stretch.home && compared_ + count > wanted_leaves_ * kMaxSignaturesPerLeaf) {
+      count = 0;
     }
-    const uint32_t count = stretch.contents.count;
-    if (count == 0) {
-      stretch.run->check_cell(stretch.cell, 0);
-    } else if (stretch.home || compared_ + count <= wanted_leaves_ * kMaxSignaturesPerLeaf) {
+    stretch.is_whole = count == cell.count;
+    stretch.contents = {cell.signatures + start, cell.row_indexes + start, count};
+    stretch.position = std::exchange(compared_, compared_ + count);
+    if (count > 0) {
       // A whole cell's row indexes follow its signatures.
-      stretch.run->announce({reinterpret_cast<const char*>(stretch.contents.signatures),
-                             count * (stretch.sampled ? sizeof(Signature) : kCellBytesPerPosting)},
+      stretch.run->announce({reinterpret_cast<const char*>(cell.signatures + start),
+                             count * (is_sampled ? sizeof(Signature) : kCellBytesPerPosting)},
                             cold_parts.cells);
-      stretch.position = compared_;
-      compared_ += count;
-      stretches_[kept++] = stretch;
     }
   }
-  stretches_.resize(kept);
-  for (size_t place = 0; place < kStretchesAhead; ++place) {
-    prefetch_stretch(place);
-  }
+  prefetched_stretches_ = 0;
+  prefetch_until(kSignaturesAhead);
 }
 
-void ListSearch::prefetch_stretch(size_t place) const {
-  if (place < stretches_.size()) {
-    const CellContents& contents = stretches_[place].contents;
+void ListSearch::prefetch_until(uint32_t position) {
+  while (prefetched_stretches_ < stretches_.size() && stretches_[prefetched_stretches_].position < position) {
+    const CellContents& contents = stretches_[prefetched_stretches_++].contents;
     prefetch_all(std::span(contents.signatures, std::min(contents.count, kMostPrefetchedSignatures)));
   }
 }
@@ -175,11 +182,11 @@ void ListSearch::prefetch_stretch(size_t place) const {
 void ListSearch::compare_signatures() {
   differences_.resize(std::max(differences_.size(), whole_blocks(compared_) + kDifferenceBlock));
   const auto compare = signature_kernels().compare;
-  for (size_t ahead = kStretchesAhead; const Stretch& stretch : stretches_) {
-    prefetch_stretch(ahead++);
+  for (const Stretch& stretch : stretches_) {
     const CellContents& contents = stretch.contents;
+    prefetch_until(stretch.position + contents.count + kSignaturesAhead);
     const uint64_t sum = compare(stretch.query, contents.signatures, contents.count, &differences_[stretch.position]);
-    if (!stretch.sampled) {
+    if (stretch.is_whole) {
       stretch.run->check_cell(stretch.cell, sum);
     }
   }
@@ -230,7 +237,7 @@ ListSearch::Scanned ListSearch::finish(Nearest& answer) {
 }
 
 bool ListSearch::take_whole_homes() {
-  const auto is_sampled_home = [](const Stretch& stretch) { return stretch.sampled && stretch.home; };
+  const auto is_sampled_home = [](const Stretch& stretch) { return !stretch.is_whole && stretch.home; };
   if (std::ranges::none_of(stretches_, is_sampled_home)) {
     return false;
   }
@@ -238,7 +245,7 @@ bool ListSearch::take_whole_homes() {
   for (Stretch& stretch : stretches_) {
     if (is_sampled_home(stretch)) {
       stretch.contents = stretch.run->cell(stretch.cell);
-      stretch.sampled = false;
+      stretch.is_whole = true;
     }
     stretch.position = compared_;
     compared_ += stretch.contents.count;

@@ -37,12 +37,12 @@ class ListSearch {
   // One cell of one run.
   struct Stretch {
     const Run* run = nullptr;
+    const vision::Code* centre = nullptr;
+    Bearing query;
     Cell cell = 0;
     bool home = false;
-    // `contents` is only part of the cell.
-    bool sampled = false;
-    const vision::Code* centre = nullptr;
-    Signature query{};
+    // Otherwise `contents` is a sample of the cell, or none of it.
+    bool is_whole = true;
     CellContents contents;
     // Of its first signature in `differences_`.
     uint32_t position = 0;
@@ -54,7 +54,8 @@ class ListSearch {
   };
 
   void choose_cells_of(const Descent& descent);
-  void prefetch_stretch(size_t place) const;
+  // Asks for the stretches that begin before this position, unless it has already.
+  void prefetch_until(uint32_t position);
   void pick_candidates(size_t count);
   // Replaces each sample of the code's home by the whole cell. False if there was none.
   bool take_whole_homes();
@@ -72,6 +73,7 @@ class ListSearch {
   uint64_t draw_ = 0;
   std::vector<Descent> descents_;
   std::vector<Stretch> stretches_;
+  size_t prefetched_stretches_ = 0;
   uint32_t compared_ = 0;
   std::vector<uint8_t> differences_;
   std::vector<uint32_t> positions_;

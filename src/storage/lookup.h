@@ -40,13 +40,15 @@ struct Lookup {
   dht::Key word{};
   vision::Code code{};
   uint8_t wanted_hits = 4;
-  // Scans one and a half cells of about 100 postings for each unit, however long the list is, and more if many hits are
-  // wanted. Even the least effort finds a posting that has the very same code, unless `wanted_hits` other images have
-  // it too or the answer is cut short.
+  // Scans one and a half cells of about 100 postings for each unit, and more if many hits are wanted or the collection
+  // has millions of images. Even the least effort finds a posting that has the very same code, unless `wanted_hits`
+  // other images have it too or the answer is cut short.
   uint8_t effort = kDefaultEffort;
   TwinFilter twins{};
   // Admits only the images whose key leaves this remainder of kSlices. Not together with `twins`.
   std::optional<uint8_t> slice{};
+  // The holder sets this: it does not travel. With the list's length it says how large the collection is.
+  uint32_t vocabulary_words = 1;
 
   bool admits(const Hit& hit) const {
     return twins.admits(hit) && (!slice || static_cast<uint64_t>(hit.image) % kSlices == *slice);

@@ -15,6 +15,10 @@ void prefetch_all(std::span<const T> items) {
   for (size_t offset = 0; offset < bytes.size(); offset += kCacheLineBytes) {
     __builtin_prefetch(&bytes[offset], 0, kSecondCache);
   }
+  // What starts late in a line reaches into one more.
+  if (!bytes.empty()) {
+    __builtin_prefetch(&bytes.back(), 0, kSecondCache);
+  }
 }
 
 }  // namespace mosaic::storage

@@ -56,12 +56,12 @@ uint32_t Run::rank_of(PostingId id, RowKind kind, const RowOrder* order) const {
   return low;
 }
 
-void Run::find_twigs(const CellTree& tree, uint32_t first, std::span<Cell> twigs) const {
+void Run::find_twigs(const CellTree& tree, Grain grain, uint32_t first, std::span<Cell> twigs) const {
   std::array<const vision::Code*, kCodesAtOnce> codes;
   for (uint32_t i = 0; i < twigs.size(); ++i) {
     codes.at(i) = &unchecked_code(first + i);
   }
-  tree.twigs_of(std::span(codes).first(twigs.size()), twigs);
+  tree.twigs_of(std::span(codes).first(twigs.size()), grain, twigs);
 }
 
 uint64_t Run::current_bytes() const {

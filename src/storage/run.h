@@ -78,7 +78,7 @@ class Run {
   // Marks the run as damaged unless `sum` is the right `signature_sum` for the cell.
   virtual void check_cell(Cell cell, uint64_t sum) const = 0;
   // Writes the twigs that the posting rows from `first` on have in a tree. REQUIRES: at most kCodesAtOnce, which exist.
-  void find_twigs(const CellTree& tree, uint32_t first, std::span<Cell> twigs) const;
+  void find_twigs(const CellTree& tree, Grain grain, uint32_t first, std::span<Cell> twigs) const;
 
   uint32_t row_count(RowKind kind) const { return row_counts_[kind]; }
   const Row* row(Place place) const;

@@ -54,7 +54,7 @@ SegmentBuilder::SegmentBuilder(const MergePlan& plan, FileNumber file)
     for (const Place place : run.overriding_rows()) {
       input.overriding.insert(place);
     }
-    cells_.add_input(run, planned.has_cells && run.tree() == plan.tree);
+    cells_.add_input(run, planned.has_cells);
   }
   start_rows(RowKind::posting);
 }

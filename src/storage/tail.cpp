@@ -84,7 +84,7 @@ void Tail::fill_cells() {
   std::array<Cell, kCodesAtOnce> twigs;
   while (!has_cells()) {
     const std::span<Cell> homes = std::span(twigs).first(std::min(twigs.size(), postings_.size() - postings_in_cells_));
-    find_twigs(*tree(), postings_in_cells_, homes);
+    find_twigs(*tree(), grain(), postings_in_cells_, homes);
     for (const Cell home : homes) {
       add_to_cell(home, postings_[postings_in_cells_].value.code, postings_in_cells_);
       ++postings_in_cells_;

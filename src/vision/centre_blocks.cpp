@@ -1,6 +1,7 @@
 #include "vision/centre_blocks.h"
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
 #include <limits>
 
@@ -98,7 +99,7 @@ void nearest_in_turn(std::span<const Code* const> codes, std::span<const CentreB
   }
 }
 
-MOSAIC_GENERIC size_t pick_generic(std::span<const Rank> ranks, std::span<Rank> least) {
+MOSAIC_GENERIC size_t pick_one_by_one(std::span<const Rank> ranks, std::span<Rank> least) {
   Rank floor = 0;
   for (size_t found = 0; found < least.size(); ++found) {
     // Ranks below the floor wrap round, and so come after all others.
@@ -116,6 +117,58 @@ MOSAIC_GENERIC size_t pick_generic(std::span<const Rank> ranks, std::span<Rank> 
     floor += gap + 1;
   }
   return least.size();
+}
+
+// A bit for each of the kLanes ranks from `first` on.
+MOSAIC_GENERIC uint32_t lanes_below(const Rank* first, Rank bound) {
+  using Bits = bool __attribute__((ext_vector_type(kLanes)));
+  Lanes lanes;
+  std::memcpy(&lanes, first, sizeof lanes);
+  return __builtin_bit_cast(uint16_t, __builtin_convertvector(lanes < bound, Bits));
+}
+
+MOSAIC_GENERIC size_t count_below(std::span<const Rank> ranks, Rank bound) {
+  size_t count = 0;
+  for (size_t start = 0; start < ranks.size(); start += kLanes) {
+    count += std::popcount(lanes_below(&ranks[start], bound));
+  }
+  return count;
+}
+
+constexpr size_t kMostPickedOneByOne = 16;
+constexpr size_t kMostPickedTogether = 256;
+
+// Bisects for a bound that admits hardly more than are wanted. Each of those then counts its own place.
+MOSAIC_GENERIC size_t pick_together(std::span<const Rank> ranks, std::span<Rank> least) {
+  Rank bound = (kMaxDistance + 1) << 16;
+  Rank too_low = 0;
+  for (size_t admitted = ranks.size(); admitted > least.size() + kLanes;) {
+    const Rank trial = too_low + ((bound - too_low) / 2);
+    const size_t count = count_below(ranks, trial);
+    (count < least.size() ? too_low : bound) = trial;
+    admitted = count < least.size() ? admitted : count;
+  }
+
+  std::array<Rank, kMostPickedTogether + (2 * kLanes)> admitted;
+  size_t count = 0;
+  for (size_t start = 0; start < ranks.size(); start += kLanes) {
+    for (uint32_t lanes = lanes_below(&ranks[start], bound); lanes != 0; lanes &= lanes - 1) {
+      admitted[count++] = ranks[start + std::countr_zero(lanes)];
+    }
+  }
+  std::fill_n(&admitted[count], kLanes, kNoRank);
+  const auto whole_blocks = std::span(admitted).first(CentreBlock::blocks_for(count) * kLanes);
+  for (const Rank rank : std::span(admitted).first(count)) {
+    if (const size_t place = count_below(whole_blocks, rank); place < least.size()) {
+      least[place] = rank;
+    }
+  }
+  return std::min(count, least.size());
+}
+
+MOSAIC_GENERIC size_t pick_generic(std::span<const Rank> ranks, std::span<Rank> least) {
+  const bool together = least.size() > kMostPickedOneByOne && least.size() <= kMostPickedTogether;
+  return together ? pick_together(ranks, least) : pick_one_by_one(ranks, least);
 }
 
 void products_portable(const Query& query, const CentreBlock& block, Lanes& products) {

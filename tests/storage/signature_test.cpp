@@ -33,21 +33,39 @@ TEST_P(Signatures, SetABitWhereTheCodeIsAboveTheCentre) {
   }
 }
 
+TEST_P(Signatures, ABitIsFirmIfNoChangeOfOneLevelTurnsIt) {
+  std::mt19937 random(1);
+  for (int trial = 0; trial < 100; ++trial) {
+    const auto code = random_bytes<vision::Code>(random);
+    const auto centre = random_bytes<vision::Code>(random);
+    Signature firm{};
+    for (size_t dimension = 0; dimension < vision::kDimensions; ++dimension) {
+      const auto bit_after = [&](int step) { return level_of(code, dimension) + step > level_of(centre, dimension); };
+      firm[dimension / 8] |= (bit_after(-1) == bit_after(1) ? 1 : 0) << (dimension % 8);
+    }
+    EXPECT_EQ(GetParam().bearing(code, centre).firm, firm);
+    EXPECT_EQ(GetParam().bearing(code, centre).signature, GetParam().sign(code, centre));
+  }
+}
+
 TEST_P(Signatures, CompareCountsDifferingBitsAtEveryLength) {
   std::mt19937 random(2);
   for (size_t count = 0; count < 70; ++count) {
     const auto query = random_bytes<Signature>(random);
+    const auto firm = random_bytes<Signature>(random);
     std::vector<Signature> signatures(count);
     std::vector<uint8_t> expected(count);
     for (size_t i = 0; i < count; ++i) {
       signatures[i] = random_bytes<Signature>(random);
       for (size_t byte = 0; byte < query.size(); ++byte) {
         signatures[i][byte] = i % 9 == 0 ? ~query[byte] : signatures[i][byte];
-        expected[i] += std::popcount(static_cast<uint8_t>(signatures[i][byte] ^ query[byte]));
+        const unsigned turned = signatures[i][byte] ^ query[byte];
+        const int weight = std::popcount(turned) + (2 * std::popcount(turned & firm[byte]));
+        expected[i] = std::min<int>(expected[i] + weight, kMaxDifference);
       }
     }
     std::vector<uint8_t> differences(count + kDifferenceBlock);
-    EXPECT_EQ(GetParam().compare(query, signatures.data(), count, differences.data()),
+    EXPECT_EQ(GetParam().compare({query, firm}, signatures.data(), count, differences.data()),
               signature_sum(signatures.data(), count));
     differences.resize(count);
     EXPECT_EQ(differences, expected);
@@ -58,8 +76,8 @@ TEST_P(Signatures, PickTheLeastDifferencesAsSortingDoes) {
   std::mt19937 random(3);
   for (int trial = 0; trial < 500; ++trial) {
     std::vector<uint8_t> differences(kDifferenceBlock * (random() % 5));
-    const unsigned spread = 1 + (random() % 129);
-    const unsigned least = random() % (130 - spread);
+    const unsigned spread = 1 + (random() % (kMaxDifference + 1));
+    const unsigned least = random() % (kMaxDifference + 2 - spread);
     std::ranges::generate(differences, [&] { return random() % 4 == 0 ? kTaken : least + (random() % spread); });
     const size_t wanted = random() % (trial % 2 == 0 ? 10 : 300);
     const uint32_t draw = random();

@@ -40,9 +40,11 @@ TEST(CentreBlocks, EveryKernelAgreesWithPlainDistances) {
         EXPECT_EQ(kernels.nearest(code, blocks), expected.front());
         std::vector<Rank> ranks(blocks.size() * CentreBlock::kCentres);
         kernels.rank(code, blocks, 0, ranks.data());
-        std::vector<Rank> least(count + 3);
-        least.resize(kernels.pick(ranks, least));
-        EXPECT_EQ(least, expected);
+        for (const size_t wanted : {count + 3, count, 1 + (random() % count)}) {
+          std::vector<Rank> least(wanted);
+          least.resize(kernels.pick(ranks, least));
+          EXPECT_TRUE(std::ranges::equal(least, std::span(expected).first(std::min(wanted, count)))) << wanted;
+        }
         std::vector<uint16_t> indexes(addresses.size());
         kernels.nearest_each(addresses, blocks, indexes.data());
         EXPECT_EQ(indexes, nearest);

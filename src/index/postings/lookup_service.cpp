@@ -13,11 +13,20 @@ namespace {
 constexpr size_t kMaxPrepared = 128;
 constexpr Duration kLookupTime = 10us;
 
-void parse_lookups(std::span<const dht::Question> questions, std::vector<storage::Lookup>& lookups) {
+std::optional<storage::Lookup> parse_lookup(Word word, std::string_view question, const Vocabulary& vocabulary) {
+  std::optional<storage::Lookup> lookup = parse_question(word, question);
+  if (lookup) {
+    lookup->vocabulary_words = static_cast<uint32_t>(vocabulary.rough_word_count());
+  }
+  return lookup;
+}
+
+void parse_lookups(std::span<const dht::Question> questions, const Vocabulary& vocabulary,
+                   std::vector<storage::Lookup>& lookups) {
   lookups.clear();
   lookups.reserve(std::min(questions.size(), kMaxPrepared));
   for (const dht::Question& question : questions.first(std::min(questions.size(), kMaxPrepared))) {
-    if (const std::optional<storage::Lookup> lookup = parse_question(question.key, question.bytes)) {
+    if (const std::optional<storage::Lookup> lookup = parse_lookup(question.key, question.bytes, vocabulary)) {
       lookups.push_back(*lookup);
     }
   }
@@ -39,7 +48,7 @@ LookupService::LookupService(dht::Reads& reads, storage::DiskStore& store, const
 }
 
 void LookupService::prepare(std::span<const dht::Question> questions) {
-  parse_lookups(questions, prepared_);
+  parse_lookups(questions, vocabulary_, prepared_);
   next_prepared_ = 0;
   told_.clear();
   were_mending_.clear();
@@ -49,7 +58,7 @@ void LookupService::prepare(std::span<const dht::Question> questions) {
 
 Task<> LookupService::prepare_aside(std::span<const dht::Question> questions) {
   std::vector<storage::Lookup> lookups;
-  parse_lookups(questions, lookups);
+  parse_lookups(questions, vocabulary_, lookups);
   std::set<Word> mending;
   for (const storage::Lookup& lookup : lookups) {
     if (is_mending_(lookup.word)) {
@@ -74,7 +83,7 @@ bool LookupService::count(const dht::Question& question) {
 }
 
 void LookupService::answer(Word word, std::string_view question, std::string& out) {
-  const std::optional<storage::Lookup> lookup = parse_question(word, question);
+  const std::optional<storage::Lookup> lookup = parse_lookup(word, question, vocabulary_);
   if (!lookup) {
     return;
   }
