@@ -1,0 +1,13 @@
+#pragma once
+
+#include "bench/density/full_lists.h"
+
+namespace mosaic::bench {
+
+// Writes the vocabulary as `seed.words`, and a copy set that fills only the samples' words, to `growth` times what the
+// strangers gave them. Its images are made up of lookalikes, and its edits move some of those as the probes were moved.
+// So its recall compares programs, and is not that of any real search.
+void write_slice(const Setting& setting, std::span<const WordSample> samples, double growth,
+                 std::span<const Probe> probes, const std::filesystem::path& folder);
+
+}  // namespace mosaic::bench
