@@ -142,7 +142,7 @@ constexpr size_t kMostPickedTogether = 256;
 MOSAIC_GENERIC size_t pick_together(std::span<const Rank> ranks, std::span<Rank> least) {
   Rank bound = (kMaxDistance + 1) << 16;
   Rank too_low = 0;
-  for (size_t admitted = ranks.size(); admitted > least.size() + kLanes;) {
+  for (size_t admitted = count_below(ranks, bound); admitted > least.size() + kLanes;) {
     const Rank trial = too_low + ((bound - too_low) / 2);
     const size_t count = count_below(ranks, trial);
     (count < least.size() ? too_low : bound) = trial;
