@@ -106,7 +106,10 @@ void Callee::dispatch(Exchange& exchange, const Frame& frame, Time arrived) {
                                       .reply = [this, id](std::string body) { reply(id, std::move(body)); }},
                           .arrived = arrived,
                           .deadline = exchange.expires};
-  if (exchange.priority == Priority::control) {
+  if (!channel_.lets_pass(id.caller, item.method, item.request.body)) {
+    ++channel_.counters().datagrams_rejected;
+    forget(id);
+  } else if (exchange.priority == Priority::control) {
     queue_.handle_now(Priority::control, std::move(item));
   } else {
     queue_.add(exchange.priority, std::move(item));

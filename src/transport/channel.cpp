@@ -49,10 +49,13 @@ bool passes_a_stall(const Frame& frame, bool is_outgoing) {
 
 }  // namespace
 
-Channel::Channel(Runtime& runtime, const NetworkSecret& secret, Address self, const CongestionMeter& meter,
-                 Receiver receiver)
+Channel::Channel(Runtime& runtime, const NetworkSecret& secret, Keyring* keyring, Address self,
+                 const CongestionMeter& meter, Receiver receiver)
     : runtime_(runtime),
-      self_{.address = self, .incarnation = Incarnation{std::max<uint64_t>(runtime.random(), 1)}},
+      keyring_(keyring),
+      self_{.address = self,
+            .incarnation =
+                keyring != nullptr ? keyring->incarnation() : Incarnation{std::max<uint64_t>(runtime.random(), 1)}},
       meter_(meter),
       receiver_(std::move(receiver)),
       cipher_(secret),
@@ -96,6 +99,9 @@ void Channel::ask_for_version(Address silent) {
   if (versions_ != nullptr) {
     versions_->ask(runtime_.network, silent);
   }
+  if (keyring_ != nullptr) {
+    keyring_->note_silence(silent);
+  }
 }
 
 std::optional<std::string> Channel::version_mismatch() const {
@@ -111,7 +117,13 @@ void Channel::add_to_batch(Incarnation to, uint64_t sequence, Frame frame, std::
   frame.unconfirmed = lineage_ != nullptr && !lineage_->is_confirmed() ? 1 : 0;
   frame.queue = queue_code(meter_.report() + upload_limit_.backlog(Priority::search));
   const size_t start = batch_.size();
-  cipher_.seal({.sender = self_.incarnation, .receiver = to, .sequence = sequence}, bytes_of(frame), payload, batch_);
+  const Envelope envelope{.sender = self_.incarnation, .receiver = to, .sequence = sequence};
+  if (keyring_ != nullptr) {
+    frame.papers = sample_of(keyring_->digest(), frame.call);
+    keyring_->seal(envelope, bytes_of(frame), payload, batch_);
+  } else {
+    cipher_.seal(envelope, bytes_of(frame), payload, batch_);
+  }
   if (frame.patient != 0) {
     batch_[start] = static_cast<char>(patient_mark(batch_.size() - start));
   }
@@ -127,20 +139,27 @@ void Channel::flush(Address to) {
 }
 
 void Channel::receive(Address source, std::string_view datagram) {
-  const std::optional<Cipher::Opened> opened = cipher_.open(datagram);
-  if (!opened && versions_ != nullptr && versions_->receive(runtime_.network, source, datagram)) {
+  const std::optional<Cipher::Opened> opened = keyring_ != nullptr ? keyring_->open(datagram) : cipher_.open(datagram);
+  if (!opened && ((keyring_ != nullptr && keyring_->receive(source, datagram)) ||
+                  (versions_ != nullptr && versions_->receive(runtime_.network, source, datagram)))) {
     return;
   }
   ByteReader reader(opened ? opened->text : std::string_view());
   auto frame = reader.read<Frame>();
-  if (!reader.ok() || is_patient(datagram) != (frame.patient != 0) || !well_formed(frame, reader.rest())) {
+  const bool is_from_guest = opened && is_guest(opened->envelope.sender);
+  if (!reader.ok() || is_patient(datagram) != (frame.patient != 0) || !well_formed(frame, reader.rest()) ||
+      (is_from_guest && !is_from_caller(frame) && frame.kind != FrameKind::caller_lineage)) {
     ++counters_.datagrams_rejected;
     return;
   }
   if (runtime_.disk.has_stalled() && !passes_a_stall(frame, /*is_outgoing=*/false)) {
     return;
   }
-  if (frame.host == 0) {
+  if (is_from_guest) {
+    frame.levels.open = 0;
+    frame.queue = 0;
+  }
+  if (frame.host == 0 || is_from_guest) {
     frame.host = source.host;
     frame.port = source.port;
   }
@@ -163,8 +182,11 @@ void Channel::receive(Address source, std::string_view datagram) {
   if (frame.kind != FrameKind::hello && !pass_level_check(from, frame, reader.rest())) {
     return;
   }
-  if (frame.kind != FrameKind::hello && lineage_ != nullptr) {
+  if (frame.kind != FrameKind::hello && lineage_ != nullptr && !is_from_guest) {
     lineage_->note_kin(frame.unconfirmed == 0);
+  }
+  if (frame.kind == FrameKind::reply && keyring_ != nullptr) {
+    keyring_->note_answer(from.address, frame.papers == sample_of(keyring_->digest(), frame.call));
   }
   Traffic& received = counters_.received[index_of(frame.priority)];
   ++received.datagrams;
@@ -174,7 +196,7 @@ void Channel::receive(Address source, std::string_view datagram) {
 
 void Channel::compare_lineages(Contact from, const Frame& frame, std::string_view statement) {
   const bool is_caller = frame.kind == FrameKind::callee_lineage;
-  if (lineage_ != nullptr && frame.lineage != lineage_digest()) {
+  if (lineage_ != nullptr && frame.lineage != lineage_digest() && !is_guest(from.incarnation)) {
     lineage_->hear(
         {.from = from.address, .statement = statement, .is_confirmed = frame.unconfirmed == 0, .was_asked = is_caller});
   }
@@ -222,6 +244,10 @@ bool Channel::accept(const Envelope& envelope, const Frame& frame, std::string_v
   const Sessions::Verdict verdict =
       for_this_run ? sessions_.accept_from(envelope.sender, envelope.sequence) : Sessions::Verdict::past_era;
   if (verdict == Sessions::Verdict::fresh) {
+    // A packet's source can be forged.
+    if (is_guest(envelope.sender)) {
+      return true;
+    }
     routes_.heard_from({.address = frame.sender(), .incarnation = envelope.sender});
     if (versions_ != nullptr) {
       versions_->note_same(frame.sender());

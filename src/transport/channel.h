@@ -5,6 +5,7 @@
 #include "runtime/runtime.h"
 #include "transport/congestion_meter.h"
 #include "transport/frame.h"
+#include "transport/keyring.h"
 #include "transport/lineage_check.h"
 #include "transport/routes.h"
 #include "transport/sessions.h"
@@ -19,7 +20,8 @@ class Channel {
   // Gets only well-formed frames. The payload is valid during the call.
   using Receiver = std::function<void(Contact from, const Frame& frame, std::string_view payload)>;
 
-  Channel(Runtime& runtime, const NetworkSecret& secret, Address self, const CongestionMeter& meter, Receiver receiver);
+  Channel(Runtime& runtime, const NetworkSecret& secret, Keyring* keyring, Address self, const CongestionMeter& meter,
+          Receiver receiver);
   ~Channel() { runtime_.network.set_receiver({}); }
 
   // The frames of a burst leave together, in one system call, when the one that ends it is sent.
@@ -27,6 +29,10 @@ class Channel {
 
   // Whether a message of that method may be sent. If not, it is counted and reported.
   bool admits(size_t message_bytes, uint8_t method);
+  // See Keyring::lets_pass.
+  bool lets_pass(Incarnation caller, uint8_t method, std::string& body) const {
+    return !is_guest(caller) || keyring_->lets_pass(caller, method, body);
+  }
 
   void check_lineage(LineageCheck* check) { lineage_ = check; }
   void check_versions(Versions* versions) { versions_ = versions; }
@@ -40,6 +46,7 @@ class Channel {
   UploadLimit& upload_limit() { return upload_limit_; }
 
  private:
+  bool is_guest(Incarnation run) const { return keyring_ != nullptr && keyring_->is_guest(run); }
   void add_to_batch(Incarnation to, uint64_t sequence, Frame frame, std::string_view payload);
   void flush(Address to);
   void receive(Address source, std::string_view datagram);
@@ -51,6 +58,8 @@ class Channel {
   bool pass_level_check(Contact from, const Frame& frame, std::string_view payload);
 
   Runtime& runtime_;
+  // Null if `cipher_` has the only key.
+  Keyring* keyring_;
   Contact self_;
   const CongestionMeter& meter_;
   Receiver receiver_;

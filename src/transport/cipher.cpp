@@ -41,10 +41,20 @@ gcry_cipher_hd_t Cipher::Engine::ready_for(const Envelope& envelope, uint32_t sa
   return handle_.get();
 }
 
-Cipher::Cipher(const NetworkSecret& secret, uint8_t version) : version_(version) {
+Cipher::Cipher(const NetworkSecret& secret, uint8_t version) : version_(version) { change_secret(secret); }
+
+void Cipher::change_secret(const NetworkSecret& secret) {
   // The version is part of the key, which authenticates the version byte.
-  crypto_kdf_derive_from_key(network_key_.data(), network_key_.size(), version, "datagram", secret.data());
-  crypto_kdf_derive_from_key(salt_key_.data(), salt_key_.size(), version, "saltsalt", secret.data());
+  crypto_kdf_derive_from_key(network_key_.data(), network_key_.size(), version_, "datagram", secret.data());
+  crypto_kdf_derive_from_key(salt_key_.data(), salt_key_.size(), version_, "saltsalt", secret.data());
+  sealing_.forget_key();
+  opening_.forget_key();
+}
+
+Incarnation Cipher::claimed_sender(std::string_view datagram) {
+  ByteReader reader(datagram);
+  reader.take(sizeof kWireVersion);
+  return reader.read<Envelope>().sender;
 }
 
 uint32_t Cipher::salt_of(std::string_view text) const {

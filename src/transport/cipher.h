@@ -35,6 +35,10 @@ class Cipher {
   };
 
   explicit Cipher(const NetworkSecret& secret, uint8_t version = kWireVersion);
+  void change_secret(const NetworkSecret& secret);
+
+  // For choosing a key. Only `open` shows that it is true.
+  static Incarnation claimed_sender(std::string_view datagram);
 
   // Appends to `out` a datagram whose text is `head` and then `tail`.
   void seal(const Envelope& envelope, std::string_view head, std::string_view tail, std::string& out);
@@ -47,6 +51,7 @@ class Cipher {
    public:
     Engine();
     gcry_cipher_handle* ready_for(const Envelope& envelope, uint32_t salt, const std::array<uint8_t, 32>& network_key);
+    void forget_key() { pair_.reset(); }
 
    private:
     std::unique_ptr<gcry_cipher_handle, void (*)(gcry_cipher_handle*)> handle_;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <cstdint>
 
@@ -43,7 +44,9 @@ struct Frame {
   uint8_t method = 0;
   uint8_t fragment = 0;
   uint8_t fragments = 0;
-  uint8_t ends_burst : 4 = 0;
+  uint8_t ends_burst : 1 = 0;
+  // The `sample_of` the sender's `Keyring::digest`.
+  uint8_t papers : 3 = 0;
   // See `CallOptions::patient`. The datagram's first byte repeats it in the clear.
   uint8_t patient : 1 = 0;
   // The sender's lineage is not.
@@ -70,6 +73,11 @@ inline constexpr size_t kMaxFragments = (kMaxMessageBytes + kFragmentBytes - 1) 
 static_assert(kMaxFragments <= UINT8_MAX);
 
 inline uint32_t stamp_of(Time time) { return static_cast<uint32_t>(time.time_since_epoch().count()); }
+
+// Other bits for each call, so that no difference stays hidden for long.
+inline uint8_t sample_of(uint64_t digest, uint32_t call) {
+  return std::rotr(digest, static_cast<int>(3 * call % 64)) & 7;
+}
 
 inline uint32_t wait_of(Duration wait) { return std::clamp<int64_t>(wait.count(), 0, UINT32_MAX); }
 

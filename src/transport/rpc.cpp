@@ -6,11 +6,11 @@
 namespace mosaic::transport {
 
 struct Rpc::Parts {
-  Parts(Runtime& runtime, const NetworkSecret& secret, Address self)
+  Parts(Runtime& runtime, const NetworkSecret& secret, Address self, Keyring* keyring)
       : clock(runtime.clock),
         retries(runtime.clock),
         meter(runtime.clock, retries),
-        channel(runtime, secret, self, meter,
+        channel(runtime, secret, keyring, self, meter,
                 [this, &network = runtime.network](Contact from, const Frame& frame, std::string_view payload) {
                   // The queue tells of a search's whole wait.
                   if (frame.ends_burst != 0 && frame.patient == 0 &&
@@ -58,8 +58,8 @@ std::optional<std::string_view> Rpc::Call::request() const {
   return caller_ != nullptr ? caller_->request(id_) : std::nullopt;
 }
 
-Rpc::Rpc(Runtime& runtime, const NetworkSecret& secret, Address self)
-    : parts_(std::make_unique<Parts>(runtime, secret, self)) {}
+Rpc::Rpc(Runtime& runtime, const NetworkSecret& secret, Address self, Keyring* keyring)
+    : parts_(std::make_unique<Parts>(runtime, secret, self, keyring)) {}
 
 Rpc::~Rpc() = default;
 

@@ -18,6 +18,7 @@
 namespace mosaic::transport {
 
 class Caller;
+class Keyring;
 class Versions;
 
 class Rpc {
@@ -46,7 +47,8 @@ class Rpc {
 
   // `self` is the address that others know this peer by. Calls to it skip the network and the cipher.
   // With host 0, the peer can call from behind a router, and is answered wherever its packets come from.
-  Rpc(Runtime& runtime, const NetworkSecret& secret, Address self);
+  // A keyring takes the secret's place, and must outlive this.
+  Rpc(Runtime& runtime, const NetworkSecret& secret, Address self, Keyring* keyring = nullptr);
   ~Rpc();
 
   Contact self() const;

@@ -53,21 +53,27 @@ std::string release_name_in(std::string_view bytes) {
   return {bytes.begin(), std::ranges::find_if(bytes, [](char letter) { return letter < ' ' || letter > '~'; })};
 }
 
+NetworkSecret door_key_of(const NetworkSecret& secret) {
+  NetworkSecret key{};
+  crypto_kdf_derive_from_key(key.data(), key.size(), 0, "versions", secret.data());
+  return key;
+}
+
 struct Versions::Notice {
   std::array<uint8_t, crypto_secretbox_NONCEBYTES> nonce;
   std::array<uint8_t, crypto_secretbox_MACBYTES> tag;
   std::array<uint8_t, 84> text;
 };
 
-Versions::Versions(const Runtime& runtime, const NetworkSecret& secret, Version own)
+Versions::Versions(const Runtime& runtime, const NetworkSecret& door_key, const NetworkSecret& secret, Version own)
     : clock_(runtime.clock),
       random_(runtime.random),
       log_(runtime.log),
       own_(std::move(own)),
       run_(std::max<uint64_t>(runtime.random(), 1)),
+      key_(door_key),
       version_4_(secret, 4) {
   static_assert(sizeof kNoticeMark + sizeof(Notice) == kNoticeBytes && sizeof(Challenge) == 24);
-  crypto_kdf_derive_from_key(key_.data(), key_.size(), 0, "versions", secret.data());
 }
 
 void Versions::ask(Network& network, Address silent) {

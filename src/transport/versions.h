@@ -15,6 +15,10 @@ namespace mosaic::transport {
 // What another peer calls its release, as far as it is fit for a log or a terminal.
 std::string release_name_in(std::string_view bytes);
 
+// For all that may pass between peers before they share a traffic key. It never changes, and does not give away the
+// secret.
+NetworkSecret door_key_of(const NetworkSecret& secret);
+
 // Tells a peer of another wire version from a dead one, by notices whose format no version may change
 // (docs/formats/datagrams.md). Only the echo of a fresh challenge is believed, and no datagram draws more than one in
 // return, nor a longer one.
@@ -28,7 +32,10 @@ class Versions {
 
   static constexpr Duration kMemory = 15s;
 
-  Versions(const Runtime& runtime, const NetworkSecret& secret, Version own);
+  Versions(const Runtime& runtime, const NetworkSecret& secret, Version own)
+      : Versions(runtime, door_key_of(secret), secret, std::move(own)) {}
+  // Without the true secret, it recognises no peer of version 4.
+  Versions(const Runtime& runtime, const NetworkSecret& door_key, const NetworkSecret& secret, Version own);
 
   // For a peer that leaves a call unanswered. Repeats are paced.
   void ask(Network& network, Address silent);
@@ -74,7 +81,7 @@ class Versions {
   Log& log_;
   const Version own_;
   const uint64_t run_;
-  std::array<uint8_t, 32> key_{};
+  const NetworkSecret key_;
   Cipher version_4_;
   std::map<Address, Other> others_;
   std::set<std::tuple<const Network*, Address, bool>> asked_;
