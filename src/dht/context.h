@@ -26,7 +26,8 @@ struct Context {
   // Since when the store has not even saved a note, as a vote is.
   std::optional<Time> syncs_fail_since = std::nullopt;
 
-  bool had_teams = false;
+  static constexpr std::string_view kTeamsNote = "had-teams";
+  bool had_teams = store.notes().contains(kTeamsNote);
   Time started_at = now();
   // Until then, a sample has shown that most peers answer this one.
   Time reaches_most_until{};
@@ -49,8 +50,10 @@ struct Context {
   Duration unsynced_for() const { return syncs_fail_since ? now() - *syncs_fail_since : 0s; }
   // Teams outlast the loss of a third of the peers, so that an outage does not also rearrange the network.
   bool has_teams() {
-    had_teams = directory.peer_count() >= kLeastPeersForTeams * (had_teams ? 2 : 3) / 3;
-    return had_teams;
+    if (directory.peer_count() >= kLeastPeersForTeams && !std::exchange(had_teams, true)) {
+      store.put_note(kTeamsNote, "yes");
+    }
+    return had_teams && directory.peer_count() >= kLeastPeersForTeams * 2 / 3;
   }
   // Also without a floor, while three machines of any kind are up.
   bool needs_two_machines(const Config& config) const {

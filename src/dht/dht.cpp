@@ -341,6 +341,7 @@ Lineage& Dht::lineage() { return parts_->replicas.lineage(); }
 Level Dht::level() const { return parts_->level.get(); }
 
 Gate& Dht::gate() { return parts_->gate; }
+bool Dht::has_teams() { return parts_->context.has_teams(); }
 
 Load Dht::mean_load() const { return parts_->loads.mean(); }
 

@@ -229,6 +229,8 @@ class Dht {
   // The latest level whose formats this peer may write and send.
   Level level() const;
   Gate& gate();
+  // Whether the network is large enough for teams, or has been and is not far below.
+  bool has_teams();
   // The mean over a sample of the network's peers.
   Load mean_load() const;
   // Takes a larger sample at once. The usual one is up to a minute and a half old.

@@ -55,6 +55,30 @@ TEST(WordPlanner, WordsSplitAsListsGrowAndMergeAsTheyEmpty) {
   expect_no_more_changes(network);
 }
 
+TEST(WordPlanner, NothingSplitsInAnOutage) {
+  IndexNetwork network(1, 24, {});
+  for (size_t lost = 1; lost <= 5; ++lost) {
+    network.cut_power(lost);
+    network.world.run_for(10s);
+  }
+  network.publish(random_codes(8000, network.world.random()), 1000);
+  network.world.run_for(20s);
+  EXPECT_EQ(status_of(network).words, 1);
+  network.world.run_for(1min);
+  EXPECT_GT(status_of(network).words, 1);
+}
+
+TEST(WordPlanner, WordsKeepTheirSizeJustBelowTheSizeForTeams) {
+  IndexNetwork network(1, dht::kLeastPeersForTeams, {});
+  network.publish(random_codes(200'000, network.world.random()), 1000);
+  network.world.run_for(1min);
+  network.settle();
+  const uint64_t words = status_of(network).words;
+  network.cut_power(1);
+  network.world.run_for(1min);
+  EXPECT_EQ(status_of(network).words, words);
+}
+
 TEST(WordPlanner, ACodeThatManyImagesShareIsStripedAwayFromTheOthers) {
   IndexNetwork network(2, kPeers, {.split_at = 300});
   const vision::Code shared = random_code(network.world.random());

@@ -63,8 +63,11 @@ Limits WordPlanner::limits() const {
   // The DHT counts bytes, of records too. This peer's own mix converts them.
   const double mean_postings = std::max(bytes > 0 ? mean.bytes * postings / bytes : 0,
                                         runtime_.clock.now() - polled_at_ < kPollLife ? polled_mean_postings_ : 0);
-  return Limits::from({mean_postings, mean.reads_per_second}, {postings, tools_.traffic.total_per_second()},
-                      tools_.dht.directory().peer_count(), options_);
+  // Words keep their size when an outage takes the network a little below the size for teams.
+  const size_t peers =
+      std::max(tools_.dht.directory().peer_count(), tools_.dht.has_teams() ? dht::kLeastPeersForTeams : 0);
+  return Limits::from({mean_postings, mean.reads_per_second}, {postings, tools_.traffic.total_per_second()}, peers,
+                      options_);
 }
 
 bool WordPlanner::is_live(Word word) const {
@@ -114,8 +117,12 @@ Task<> WordPlanner::tend_lists() {
     co_await rest(busy);
     tools_.traffic.update(runtime_.clock.now());
     tools_.handovers.review();
-    if (!options_.frozen) {
+    // In an outage the loads mislead, and so do the limits that follow from them.
+    const bool trusts_loads = !tools_.dht.directory().peers().has_mass_outage();
+    if (!options_.frozen && (trusts_loads || options_.split_at)) {
       co_await divide_long_words();
+    }
+    if (!options_.frozen && trusts_loads) {
       co_await relieve_team();
       co_await divide_hot_words();
     }
