@@ -116,7 +116,7 @@ void Leases::time_all_voters(Round& round, Replica& replica) {
     if (!member.holds()) {
       claim(round, replica, member.peer.contact());
     }
-    if (unanswered_for(member) < kLease && !neighbours_.is_busy(context_.now())) {
+    if (unanswered_for(member) < kLease) {
       probes_.probe_if_due(member.peer);
     }
   }
@@ -200,7 +200,8 @@ void Leases::renew_short_leases() {
 }
 
 void Leases::suspect(Incarnation neighbour) {
-  if (const auto found = neighbours_.all().find(neighbour); found != neighbours_.all().end()) {
+  const auto found = neighbours_.all().find(neighbour);
+  if (found != neighbours_.all().end() && !neighbours_.is_busy(context_.now())) {
     found->second.suspect_until = context_.now() + kListenFor;
     follow_up_soon();
   }

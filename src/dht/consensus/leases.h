@@ -30,7 +30,7 @@ class Leases {
   Future<> next_beat() { return metronome_.next_beat(); }
   // Asks every voter, soon, for the leases that are missing or about to end.
   void hurry();
-  // Another peer has found the neighbour late, so this one times it for itself.
+  // Another peer has found the neighbour late, so this one times it for itself, unless it is overloaded.
   void suspect(Incarnation neighbour);
   // Call it when a strike may have been counted. A verdict needs those of all the holders, so they are gathered and
   // told at once, and not a beat for each step.

@@ -48,6 +48,8 @@ struct Neighbour {
   // Probes and trials.
   Time next_probe{};
   Time probe_passed_at = Time::min();
+  Time next_sync_probe{};
+  Time sync_probe_passed_at = Time::min();
   Duration least_round_trip = kStrikeLife;
   Time trial_answered_at = Time::min();
   Time on_time_since{};
@@ -99,6 +101,9 @@ class Neighbours {
   void strike(Incarnation run, std::vector<Time> Neighbour::* kind, Time now);
   void hear(Incarnation speaker, const wire::Strikes& strikes, Time now);
   void note_round_trip(Duration took) { quickest_ = std::min(quickest_.value_or(took), took); }
+  // Every holder of a flush was late, so for a while it is chance which one is later.
+  void note_late_flush(Time now) { flushes_late_until_ = now + kStrikeLife; }
+  bool are_flushes_late(Time now) const { return now < flushes_late_until_; }
   // Writes are coming in, or are waiting for a neighbour.
   void note_demand(Time now);
   // A peer that returns from a suspension takes back its strikes for batches, which were probably its own fault.
@@ -131,6 +136,7 @@ class Neighbours {
   Time last_beat_;
   Time awake_since_;
   Time busy_until_{};
+  Time flushes_late_until_{};
   Time idle_from_{};
 };
 

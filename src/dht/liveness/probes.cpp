@@ -11,11 +11,14 @@ namespace {
 
 // With each trial, so that a path which has become longer is no queue for good.
 constexpr Duration kLeastRoundTripGrows = 2ms;
+// What fills a probe.
+constexpr char kEchoAtOnce = 0;
+constexpr char kEchoAfterSync = 1;
 
 }  // namespace
 
 Probes::Probes(Context& context) : context_(context) {
-  context_.rpc.serve(method::kProbe, [](transport::Request probe) { probe.reply(std::move(probe.body)); });
+  context_.rpc.serve(method::kProbe, [this](transport::Request probe) { tasks_.spawn(echo(std::move(probe))); });
   context_.rpc.serve(method::kReach,
                      [this](transport::Request request) { tasks_.spawn(seek_for_another(std::move(request))); });
 }
@@ -50,7 +53,7 @@ Task<std::optional<transport::Reply>> Probes::timed_call(transport::Contact to, 
 }
 
 void Probes::probe_if_due(const PeerInfo& peer) {
-  if (context_.now() >= neighbours_[peer.incarnation].next_probe) {
+  if (context_.now() >= neighbours_[peer.incarnation].next_probe && !neighbours_.is_busy(context_.now())) {
     tasks_.spawn(send_probe(peer.contact()));
   }
 }
@@ -58,19 +61,48 @@ void Probes::probe_if_due(const PeerInfo& peer) {
 void Probes::probe_unless_under_way(const PeerInfo& peer) {
   const Neighbour& other = neighbours_[peer.incarnation];
   const bool has_last_passed = other.next_probe == other.probe_passed_at + kLineProbeInterval;
-  has_last_passed ? tasks_.spawn(send_probe(peer.contact())) : probe_if_due(peer);
+  if (has_last_passed || context_.now() >= other.next_probe) {
+    tasks_.spawn(send_probe(peer.contact()));
+  }
 }
 
 Task<> Probes::send_probe(transport::Contact to) {
   const Time asked_at = context_.now();
   // Until one passes, another goes with each heartbeat, since writes may be waiting.
   neighbours_.edit(to.incarnation, asked_at).next_probe = asked_at + kStrikeAfter;
-  const auto reply = co_await timed_call(to, method::kProbe, std::string(transport::kFragmentBytes, '\0'));
+  const auto reply = co_await timed_call(to, method::kProbe, std::string(transport::kFragmentBytes, kEchoAtOnce));
   if (reply && reply->from == to.incarnation && context_.now() - asked_at < neighbours_.stretch(kStrikeAfter)) {
     Neighbour& probed = neighbours_.edit(to.incarnation, context_.now());
     probed.next_probe = asked_at + kLineProbeInterval;
     probed.probe_passed_at = asked_at;
   }
+}
+
+void Probes::probe_with_sync(const PeerInfo& peer) {
+  if (context_.now() >= neighbours_[peer.incarnation].next_sync_probe) {
+    tasks_.spawn(send_sync_probe(peer.contact()));
+  }
+}
+
+Task<> Probes::send_sync_probe(transport::Contact to) {
+  const Time asked_at = context_.now();
+  // A disk that is slow gets few more syncs to make.
+  neighbours_.edit(to.incarnation, asked_at).next_sync_probe = asked_at + kMissedBeat;
+  const auto reply =
+      co_await context_.rpc.call(to, method::kProbe, std::string(transport::kFragmentBytes, kEchoAfterSync),
+                                 {.timeout = neighbours_.stretch(kStrikeAfter)});
+  if (reply && reply->from == to.incarnation) {
+    Neighbour& probed = neighbours_.edit(to.incarnation, context_.now());
+    probed.next_sync_probe = probed.sync_probe_passed_at = asked_at;
+  }
+}
+
+Task<> Probes::echo(transport::Request probe) {
+  if (probe.body.starts_with(kEchoAfterSync)) {
+    context_.store.put_note(kProbeNote, bytes_of(context_.runtime.random()));
+    co_await context_.store.sync();
+  }
+  probe.reply(std::move(probe.body));
 }
 
 Task<> Probes::send_trial(transport::Contact suspended, std::string trial) {
@@ -146,6 +178,9 @@ bool Race::sets_pace(const PeerInfo& holder) const {
 
 void Race::finish(const PeerInfo& holder, size_t bytes, bool synced) {
   running_.erase(std::ranges::find(running_, std::pair(holder, bytes)));
+  if (!std::exchange(has_finisher_, true) && !running_.empty() && context_.now() - began_ > kStrikeAfter) {
+    context_.neighbours.note_late_flush(context_.now());
+  }
   if (!synced || !sets_pace(holder)) {
     return;
   }
@@ -160,14 +195,16 @@ void Race::finish(const PeerInfo& holder, size_t bytes, bool synced) {
   }
 }
 
-// The line may have turned bad in the middle of the flush, so the pace alone is good for one strike.
-void Race::strike_if_own_line_works(const PeerInfo& holder, bool is_pace_fresh) {
+// This peer's line, or every disk, may have turned bad in the middle of the flush. So the pace alone is good for one
+// strike.
+void Race::strike_if_pace_holds(const PeerInfo& holder, bool is_pace_fresh) {
   const bool pace_skips_line = pacer_->machine == context_.self.machine && holder.machine != context_.self.machine &&
                                context_.directory.peers().machine_count() >= kMachinesToSpareOne;
-  const PeerInfo& far_end = pace_skips_line ? holder : *pacer_;
-  const bool is_proven = context_.neighbours[far_end.incarnation].probe_passed_at >= late_from_;
+  const bool is_proven =
+      (pace_skips_line ? context_.neighbours[holder.incarnation].probe_passed_at
+                       : context_.neighbours[pacer_->incarnation].sync_probe_passed_at) >= late_from_;
   if (!is_proven) {
-    probes_.probe_unless_under_way(far_end);
+    pace_skips_line ? probes_.probe_unless_under_way(holder) : probes_.probe_with_sync(*pacer_);
   }
   if (is_proven || (is_pace_fresh && !pace_skips_line)) {
     context_.neighbours.strike(holder.incarnation, &Neighbour::batches, context_.now());
@@ -181,8 +218,9 @@ void Race::strike_the_rest_after(Duration wait, bool is_pace_fresh) {
       const bool has_size_passed = std::min(bytes, transport::kFragmentBytes) <= bytes_passed_;
       // Strikes measure the time for which writes were held up, however many flushes there were.
       const std::vector<Time>& earlier = context_.neighbours.edit(holder.incarnation, context_.now()).batches;
-      if (has_size_passed && (earlier.empty() || context_.now() - earlier.back() >= kStrikeAfter)) {
-        strike_if_own_line_works(holder, is_pace_fresh);
+      if (has_size_passed && !context_.neighbours.are_flushes_late(context_.now()) &&
+          (earlier.empty() || context_.now() - earlier.back() >= kStrikeAfter)) {
+        strike_if_pace_holds(holder, is_pace_fresh);
       }
     }
     strike_the_rest_after(kStrikeAfter, false);

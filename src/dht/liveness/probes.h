@@ -7,6 +7,9 @@
 
 namespace mosaic::dht {
 
+// Changing it gives the disk something to sync.
+inline constexpr std::string_view kProbeNote = "probe";
+
 // The calls that time neighbours. What they show goes into the Neighbours.
 class Probes {
  public:
@@ -16,9 +19,11 @@ class Probes {
   // The reply of another run at its address is returned too, but says nothing of the neighbour.
   Task<std::optional<transport::Reply>> timed_call(transport::Contact to, transport::Method method, std::string body);
   // Tries whether a full datagram gets there and back as a write would. Heartbeats are too small and too urgent to show
-  // that.
+  // that. An overloaded peer is no judge, and sends none.
   void probe_if_due(const PeerInfo& peer);
   void probe_unless_under_way(const PeerInfo& peer);
+  // A probe that is answered after a sync. It earns no strikes.
+  void probe_with_sync(const PeerInfo& peer);
   // REQUIRES: the trial fills a datagram.
   void try_out(transport::Contact suspended, std::string trial) {
     tasks_.spawn(send_trial(suspended, std::move(trial)));
@@ -28,6 +33,8 @@ class Probes {
   void seek(const PeerInfo& silent, const Config& config);
 
  private:
+  Task<> echo(transport::Request probe);
+  Task<> send_sync_probe(transport::Contact to);
   Task<> send_probe(transport::Contact to);
   Task<> send_trial(transport::Contact suspended, std::string trial);
   Task<bool> reaches(PeerInfo silent, PeerInfo through);
@@ -50,7 +57,7 @@ class Race {
 
  private:
   bool sets_pace(const PeerInfo& holder) const;
-  void strike_if_own_line_works(const PeerInfo& holder, bool is_pace_fresh);
+  void strike_if_pace_holds(const PeerInfo& holder, bool is_pace_fresh);
   void strike_the_rest_after(Duration wait, bool is_pace_fresh);
 
   Context& context_;
@@ -61,6 +68,7 @@ class Race {
   std::set<uint32_t> other_machines_;
   // The first to have set the pace, and one of another machine if there is any.
   std::optional<PeerInfo> pacer_;
+  bool has_finisher_ = false;
   Time late_from_{};
   // The largest message that has set the pace.
   size_t bytes_passed_ = 0;

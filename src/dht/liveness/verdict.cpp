@@ -244,6 +244,7 @@ RangeVerdict judge(const Config& config, std::span<const Time> known_since, cons
   const Time now = evidence.now;
   const Panel panel(config, evidence);
   RangeVerdict verdict{.doubt = panel.doubt(), .all_stall = panel.all_stall(), .slack = neighbours.stretch(0s)};
+  verdict.all_are_late = verdict.all_stall || evidence.own_strikes.busy() || neighbours.are_flushes_late(now);
   verdict.members.reserve(config.members.size());
   for (size_t place = 0; place < config.members.size(); ++place) {
     const Member& member = config.members[place];

@@ -43,6 +43,8 @@ struct RangeVerdict {
   Duration doubt{};
   // Every pair of serving holders has lately seen a stall, and some pair still has strikes.
   bool all_stall = false;
+  // This peer has lately been congested, or all lines or disks stall. Whatever can wait, should.
+  bool all_are_late = false;
   // Since any holder was heard.
   Duration holders_unheard = Duration::max();
   // What to add to a wait that suits a quick network.

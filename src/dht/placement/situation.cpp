@@ -80,8 +80,8 @@ Time Situation::due_as_first_holder(const Tries& tries) const {
   if (std::ranges::any_of(places(config().members.size()), is_overdue)) {
     return std::min(tries.next_routine, tries.rest_until + kDeadVoterPause);
   }
-  // Half of the machines may be missing, and then no survey would find better places for the votes.
-  const bool can_wait = has_mass_outage && config().voter_count() == kVoters && next.staying_holders() >= kMinCopies &&
+  // Half of the machines may be missing or late, and then no survey would find better places for the votes.
+  const bool can_wait = is_in_trouble() && config().voter_count() == kVoters && next.staying_holders() >= kMinCopies &&
                         config().any_suspended();
   return (next.lacks_members() && !can_wait) || next.has_surplus() ? tries.next_routine : Time::max();
 }
@@ -102,14 +102,15 @@ size_t Situation::silent_voters() const {
 
 Duration Situation::silence_to_unseat() const {
   // One silent voter is no danger, and a lossy one would otherwise lose and regain its seat all the time.
-  const size_t silent = silent_voters();
-  // Most mass outages pass, so then only a range with no vote to spare is in a hurry.
-  const bool can_wait = has_mass_outage && silent < config().voter_count() - config().majority();
-  return silent > 1 && !can_wait ? kUnseatAfter + verdict.slack + verdict.doubt : silence_to_replace();
+  return silent_voters() > 1 ? kUnseatAfter + verdict.slack + verdict.doubt : about(kReplaceAfter);
 }
 
+// An outage or an overload puts off only the copying. A vote is cheap to move, and more deaths may follow.
 Duration Situation::silence_to_replace() const {
-  const Duration usual = has_mass_outage ? kReplaceInOutageAfter : kReplaceAfter;
+  return about(is_in_trouble() ? kReplaceInOutageAfter : kReplaceAfter);
+}
+
+Duration Situation::about(Duration usual) const {
   return scatter(usual, 0.75, static_cast<uint64_t>(config().range.first)) + verdict.slack;
 }
 

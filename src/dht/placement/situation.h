@@ -46,6 +46,9 @@ struct Situation {
   ConfigDraft draft() const;
 
  private:
+  bool is_in_trouble() const { return has_mass_outage || verdict.all_are_late; }
+  // Give or take a quarter, by the range.
+  Duration about(Duration usual) const;
   bool has_own_business() const;
   Time turn_to_suspend(const Tries& tries) const;
   // For what only the first holder watches: witnesses, suspended members and the range's shape.

@@ -15,7 +15,6 @@ constexpr size_t kMaxBytesInFlight = size_t{16} << 20;
 // For the reasons in one reply, and again for its routes. Either can be far larger than the entry that it answers.
 constexpr size_t kExplanationBytes = size_t{64} * 1024;
 constexpr Duration kForwardTimeout = 6s;
-constexpr std::string_view kTrialNote = "probe";
 
 Haste haste_of(const wire::WriteRequest& request) {
   if (request.patient()) {
@@ -210,7 +209,7 @@ Task<wire::ForwardReply> Replicator::take_forward(wire::Forward forward) {
   wire::ForwardReply reply;
   const size_t trial_bytes = forward.trial() ? forward.ByteSizeLong() : 0;
   if (forward.trial()) {
-    context_.store.put_note(kTrialNote, bytes_of(context_.runtime.random()));
+    context_.store.put_note(kProbeNote, bytes_of(context_.runtime.random()));
   }
   for (wire::Forward::Part& part : *forward.mutable_parts()) {
     const Range range = from_wire(part.at().range());
