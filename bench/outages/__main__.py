@@ -8,9 +8,18 @@ from isolation import enter_own_network
 from local_network import running_network
 
 from .places import cut_off_a_tenth, lose_region, night
+from .sequences import die_in_a_row, fall_below_teams, restart_in_waves, restart_the_last_two
 from .stage import Stage
 
-SCENARIOS = {"region": lose_region, "night": night, "tenth": cut_off_a_tenth}
+SCENARIOS = {
+    "region": lose_region,
+    "night": night,
+    "tenth": cut_off_a_tenth,
+    "row": die_in_a_row,
+    "waves": restart_in_waves,
+    "last-two": restart_the_last_two,
+    "shrink": fall_below_teams,
+}
 
 
 def main() -> int:

@@ -400,6 +400,8 @@ Task<std::optional<std::string>> Dht::leave(Time deadline) {
   co_return co_await dht::leave(parts_->context, parts_->replicas, parts_->roll_call, parts_->reconfigurer, deadline);
 }
 
+Task<> Dht::stop() { return parts_->replicas.close_store(); }
+
 void Dht::stay_while(std::function<bool()> owes) { parts_->owes_data = std::move(owes); }
 
 Task<Recovery> Dht::force_recovery() { return parts_->recovery.run(); }

@@ -243,6 +243,9 @@ class Dht {
 
   // Hands over every range and seat. Returns the reason if it cannot, and then the peer carries on.
   Task<std::optional<std::string>> leave(Time deadline);
+  // Prepares for the end of this run, so that the next is trusted with its copies. The peer then stores and
+  // answers nothing. It waits for the disk, and may be abandoned at any time.
+  Task<> stop();
   // While `owes` is true, the peer has data that the network has yet to take, and `leave` waits.
   void stay_while(std::function<bool()> owes);
   // The operator's override: rebuilds every range that has lost its quorum or its data, from the disks that still

@@ -8,6 +8,7 @@
 
 #include "dht/entry.h"
 #include "runtime/future.h"
+#include "runtime/task.h"
 
 namespace mosaic::dht {
 
@@ -47,6 +48,12 @@ class Store {
   // `handler` runs as soon as entries in the range turn out to be lost to damage, even in the middle of a scan or a
   // lookup. It does not change the store. What is lost before the store opens needs no report.
   virtual void on_loss(std::function<void(Range)> handler) = 0;
+
+  // Marks the store as having all that it was given up to the end of this run, if the disk allows.
+  // REQUIRES: the run acknowledges no entry that it applies after the call.
+  virtual Task<> close(uint64_t run) = 0;
+  // The run whose mark the store was opened with. Zero if it had none, or if anything has been lost since it was made.
+  virtual uint64_t closed_by() const = 0;
 
   // Notes are small facts that stay on this peer, such as its votes. An empty value erases the note.
   virtual void put_note(std::string_view name, std::string_view value) = 0;

@@ -28,6 +28,8 @@ inline constexpr Duration kHoldersMissedAfter = kWitnessCheckInterval + (2 * kHe
 inline constexpr Duration kOrphanedAfter = 10 * kLease;
 // How long a proposer is left undisturbed after each of its steps.
 inline constexpr Duration kProposerGrace = 600ms;
+// A peer that is asked to stop ends by then, whatever its disk and the network do.
+inline constexpr Duration kLongestStop = 2 * kHeartbeatInterval;
 
 static_assert(kHeartbeatInterval + kAskWitnessesAfter < kListenFor && kListenFor < kTrustedLease);
 

@@ -14,6 +14,7 @@
 namespace mosaic::storage {
 namespace {
 
+constexpr std::string_view kClosingNote = "closed-by";
 // Entries up to this size, other than live postings, are taken on a full disk, so that removals still work.
 constexpr size_t kSmallValueBytes = 1024;
 
@@ -77,6 +78,12 @@ struct DiskStore::Parts {
           "The store is damaged: left out {} bytes of its log and {} other parts. Other peers will supply them again.",
           recovery.damaged_log_bytes, recovery.unreadable_parts));
     }
+    // Nothing shows that a log is missing or cut short. But a mark in the only one has all before it in other files.
+    const auto mark = contents.notes().find(kClosingNote);
+    if (mark != contents.notes().end() && files.logs().back() == recovery.first_log) {
+      closed_by = ByteReader(mark->second).read<uint64_t>();
+    }
+    contents.put_note(kClosingNote, {});
     return recovery;
   }
 
@@ -85,6 +92,9 @@ struct DiskStore::Parts {
     runtime.log.warn(fmt::format("The disk returned damaged data for key {:016x}. Other peers will supply it again.",
                                  static_cast<uint64_t>(key)));
     if (opened) {
+      if (contents.notes().contains(kClosingNote)) {
+        put_note(kClosingNote, {});
+      }
       // Salvaged rows are in memory until then.
       saver.request_checkpoint();
       compactor.review_soon();
@@ -97,6 +107,13 @@ struct DiskStore::Parts {
   void after_checkpoint() {
     compactor.start();
     compactor.review_soon();
+  }
+
+  void put_note(std::string_view name, std::string_view value) {
+    std::string payload;
+    append_note(payload, name, value);
+    contents.put_note(name, value);
+    saver.record({FrameKind::note, payload});
   }
 
   void record(Frame frame) {
@@ -123,6 +140,7 @@ struct DiskStore::Parts {
   StoreTotals totals;
   std::function<void(dht::Range)> loss_handler;
   bool opened = false;
+  uint64_t closed_by = 0;
   StoreFiles files;
   Contents contents;
   Finder finder{runtime.spare_cores, contents};
@@ -223,12 +241,17 @@ uint64_t DiskStore::room_bytes() const {
 
 void DiskStore::on_loss(std::function<void(dht::Range)> handler) { parts_->loss_handler = std::move(handler); }
 
-void DiskStore::put_note(std::string_view name, std::string_view value) {
-  std::string payload;
-  append_note(payload, name, value);
-  parts_->contents.put_note(name, value);
-  parts_->saver.record({FrameKind::note, payload});
+Task<> DiskStore::close(uint64_t run) {
+  put_note(kClosingNote, bytes_of(run));
+  parts_->saver.request_checkpoint();
+  while (parts_->saver.is_checkpointing()) {
+    co_await Sleep(parts_->runtime.clock, 2ms);
+  }
 }
+
+uint64_t DiskStore::closed_by() const { return parts_->totals.damage_found == 0 ? parts_->closed_by : 0; }
+
+void DiskStore::put_note(std::string_view name, std::string_view value) { parts_->put_note(name, value); }
 
 const std::map<std::string, std::string, std::less<>>& DiskStore::notes() const { return parts_->contents.notes(); }
 

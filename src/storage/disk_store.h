@@ -68,6 +68,8 @@ class DiskStore final : public dht::Store {
   uint64_t bytes_in(dht::Range range) const override;
   uint64_t room_bytes() const override;
   void on_loss(std::function<void(dht::Range)> handler) override;
+  Task<> close(uint64_t run) override;
+  uint64_t closed_by() const override;
   void put_note(std::string_view name, std::string_view value) override;
   const std::map<std::string, std::string, std::less<>>& notes() const override;
 

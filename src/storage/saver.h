@@ -27,6 +27,7 @@ class Saver {
   bool accepts_entries() const;
 
   void request_checkpoint();
+  bool is_checkpointing() const { return checkpointing_.size() > 0; }
   // Saves which files make up the store, and then removes the others. False if the disk failed.
   Task<bool> commit_files();
 

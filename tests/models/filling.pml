@@ -6,19 +6,27 @@
  *
  * With -DRETURNS a dropped holder may keep its copy, as a suspended one does, be sent the write in a trial, and later
  * take only the recent writes that it does not name as its own. There would be too many states, so recovery from listed
- * disks is then left out, and there is one restart at most. */
+ * disks is then left out, and there is one restart at most.
+ *
+ * With -DCLOSES=PEER that peer may also stop cleanly, and mark its disk with the run's name. If that is the run that the
+ * history lists, its next run takes the place there. The marked disk may be damaged, or be copied and put back later.
+ * Only that peer restarts then, and at most twice. */
 
 /* -DBROKEN=RULE leaves a rule out. */
 mtype = {NONE, READ_SEVERAL_DISKS, LIST_EVERY_SET, FILL_COUNTS_ONCE, LISTED_KEEP_DATA,
          DISTRUST_RESTARTS, ONE_EPOCH, SOURCE_KNOWS_EPOCH, RETURN_AS_FILLING, SAME_RUN_RETURNS, RETURNER_HAS_SERVED,
          RETURNER_KEPT_COPY, SOURCE_FORGOT_NOTHING, SOURCE_HELD_THROUGHOUT, RECENT_SOURCE_KNOWS_EPOCH,
-         NAMES_ONLY_WHAT_IT_STORED};
+         NAMES_ONLY_WHAT_IT_STORED, NOTHING_AFTER_THE_MARK, DAMAGE_BREAKS_THE_MARK, ONLY_THE_LAST_MARK};
 #ifndef BROKEN
 #define BROKEN NONE
 #endif
 
 #ifndef RETURNS
 #define RETURNS 0
+#endif
+
+#ifndef CLOSES
+#define CLOSES NEVER
 #endif
 
 #define PEERS 3
@@ -40,11 +48,19 @@ byte admitted[PEERS];
 byte known[PEERS], named_since[PEERS], filled_for[PEERS] = NEVER;
 bool has[PEERS];
 byte old_disks;
+/* The sets that were listed from this epoch on name the run that the newest epoch does. */
+byte listed_since[PEERS];
+
+/* Only with CLOSES. Runs go by their `named_since`. The mark on the disk; the run that the newest epoch names; and a
+ * copy of the disk. */
+byte mark = NEVER, named_run, copied_mark = NEVER;
+bool copy_has;
 
 /* Only with RETURNS. The peers that each epoch admitted; the last epoch in which a peer's present run served; and its
  * recent writes, which are complete from an epoch on. */
 byte newcomers[EPOCHS + 1], whole_through[PEERS] = NEVER, complete_from[PEERS];
-bool in_recent[PEERS], has_restarted;
+bool in_recent[PEERS];
+byte restarts;
 
 /* One filler at a time reads listed disks. */
 byte reader = NEVER, reading_in, disks_read, sets_vouched_for;
@@ -78,6 +94,18 @@ inline decide(next_holders, next_serving) {
   fi
 }
 
+inline readmit() {
+  named_since[peer] = newest;
+  if
+  :: peer == CLOSES && (mark == named_run || (mark != NEVER && BROKEN == ONLY_THE_LAST_MARK))
+  :: else -> listed_since[peer] = newest
+  fi;
+  if
+  :: peer == CLOSES -> named_run = newest; mark = NEVER
+  :: else
+  fi
+}
+
 inline change_members() {
   if
   :: holders[newest] & BIT(peer) -> decide(holders[newest] & ~BIT(peer), serving[newest] & ~BIT(peer))
@@ -85,7 +113,10 @@ inline change_members() {
      decide(holders[newest] | BIT(peer), serving[newest] & ~BIT(peer));
      admitted[peer] = newest;
      newcomers[newest] = (RETURNS -> BIT(peer) : 0);
-     named_since[peer] = (named_since[peer] == NEVER -> newest : named_since[peer])
+     if
+     :: named_since[peer] == NEVER -> readmit()
+     :: else
+     fi
   :: BROKEN == RETURN_AS_FILLING && !(holders[newest] & BIT(peer)) && NAMED(peer, newest) &&
      (has[peer] || !acknowledged) ->
      /* It has caught up while suspended, and serves at once. */
@@ -116,6 +147,12 @@ inline learn() {
 }
 
 inline restart() {
+  if
+  :: peer == CLOSES -> mark = named_since[peer]
+  :: peer == CLOSES -> mark = named_since[peer]; copied_mark = mark; copy_has = has[peer]
+  :: peer == CLOSES -> mark = NEVER
+  :: else
+  fi;
   named_since[peer] = (BROKEN == DISTRUST_RESTARTS -> named_since[peer] : NEVER);
   filled_for[peer] = NEVER;
   in_recent[peer] = false;
@@ -126,7 +163,10 @@ inline restart() {
   fi;
   if
   :: true
-  :: old_disks < COPIES - 1 -> old_disks++; has[peer] = false; known[peer] = 0
+  :: old_disks < COPIES - 1 -> old_disks++; has[peer] = false; known[peer] = 0;
+     mark = (peer == CLOSES && BROKEN != DAMAGE_BREAKS_THE_MARK -> NEVER : mark)
+  :: old_disks < COPIES - 1 && peer == CLOSES && copied_mark != NEVER ->
+     old_disks++; has[peer] = copy_has; known[peer] = 0; mark = copied_mark
   fi
 }
 
@@ -149,9 +189,10 @@ inline store() {
 inline read_disk(source) {
   disks_read = disks_read | BIT(source);
   if
-  :: named_since[source] <= history_since[reading_in] -> sets_vouched_for = sets_vouched_for | SETS_WITH(source)
-  :: named_since[source] > history_since[reading_in] && named_since[source] <= reading_in ->
-     sets_vouched_for = sets_vouched_for | (SETS_WITH(source) & ~history[named_since[source] - 1])
+  :: NAMED(source, reading_in) && listed_since[source] <= history_since[reading_in] ->
+     sets_vouched_for = sets_vouched_for | SETS_WITH(source)
+  :: NAMED(source, reading_in) && listed_since[source] > history_since[reading_in] ->
+     sets_vouched_for = sets_vouched_for | (SETS_WITH(source) & ~history[listed_since[source] - 1])
   :: else
   fi
 }
@@ -206,8 +247,10 @@ init {
        if
        :: newest < EPOCHS -> change_members()
        :: known[peer] < newest -> learn()
-       :: !has_restarted -> restart(); has_restarted = RETURNS
+       :: restarts < 2 - RETURNS && (CLOSES == NEVER || peer == CLOSES) ->
+          restart(); restarts = restarts + (RETURNS || CLOSES != NEVER)
        :: !acknowledged -> store()
+       :: BROKEN == NOTHING_AFTER_THE_MARK && peer == CLOSES -> copied_mark = named_since[peer]; copy_has = has[peer]
        :: FILLING(peer) -> fill()
        :: acknowledged && whole_through[peer] != NEVER && !(holders[known[peer]] & BIT(peer)) -> take_trial()
        :: in_recent[peer] -> forget_recent()

@@ -5,6 +5,7 @@
  * worst case is modelled: the asking was heard at once, however late the answer.
  *
  * The holder may resign for the epoch that it knows, and voters that are told so do not wait for their promises.
+ * Nor do they once its next run tells them that it has closed its store.
  *
  * A voter goes on renewing while what it has accepted keeps the holder. succeeding.pml covers a change of the voters.
  *
@@ -13,7 +14,7 @@
 /* -DBROKEN=RULE leaves a rule out. */
 mtype = {NONE, STOP_RENEWING, RESTARTED_GRANT_NOTHING, WAIT_FOR_PROMISE, LEARNING_IS_A_PROMISE,
          STARTING_IS_A_PROMISE, COUNT_FROM_ASKING, PROMISE_FROM_THAT_ASKING, RESIGNING_ENDS_THE_LEASE,
-         RESIGNED_COUNT_NOTHING, RESIGNING_IS_FOR_ONE_EPOCH};
+         RESIGNED_COUNT_NOTHING, RESIGNING_IS_FOR_ONE_EPOCH, CLOSED_ANSWER_NOTHING};
 #ifndef BROKEN
 #define BROKEN NONE
 #endif
@@ -40,6 +41,7 @@ bool asking;
 
 /* The epoch that the holder knows, and a bit for each in which it has resigned. */
 byte holder_epoch, resigned_in;
+bool closed;
 #define RESIGNED(in) (resigned_in & (1 << (in)))
 
 inline tick() {
@@ -62,7 +64,7 @@ inline accept() {
   if
   :: epoch[voter] == decided_epoch && !(accepted_by & (1 << voter)) &&
      (decided_epoch != DROPPING_EPOCH || promise[voter] == 0 || BROKEN == WAIT_FOR_PROMISE ||
-      RESIGNED(DROPPING_EPOCH) || (resigned_in && BROKEN == RESIGNING_IS_FOR_ONE_EPOCH)) ->
+      closed || RESIGNED(DROPPING_EPOCH) || (resigned_in && BROKEN == RESIGNING_IS_FOR_ONE_EPOCH)) ->
      accepted[voter] = true; accepted_by = accepted_by | (1 << voter); accepts++;
      unrestarted_accepts = unrestarted_accepts + !restarted[voter]
   :: else
@@ -101,6 +103,7 @@ init {
        :: asking = true; asked_age = 0; granted_by = 0; grants = 0; select (asked_epoch : 0 .. DROPPING_EPOCH)
        :: holder_epoch < decided_epoch && holder_epoch < DROPPING_EPOCH -> holder_epoch++
        :: resigned_in = resigned_in | (1 << holder_epoch); lease = (BROKEN == RESIGNING_ENDS_THE_LEASE -> lease : 0)
+       :: closed = true
        :: grants >= MAJORITY && (!RESIGNED(holder_epoch) || BROKEN == RESIGNED_COUNT_NOTHING) ->
           asked_age = (BROKEN == COUNT_FROM_ASKING -> 0 : asked_age);
           lease = MAX(lease, LEASE - asked_age)
@@ -108,7 +111,7 @@ init {
           decided_epoch++; accepts = 0; unrestarted_accepts = 0; accepted_by = 0
        fi;
        voter = 0;
-       assert(decided_epoch <= DROPPING_EPOCH || lease == 0)
+       assert(decided_epoch <= DROPPING_EPOCH || lease == 0 || (closed && BROKEN != CLOSED_ANSWER_NOTHING))
      }
   od
 }

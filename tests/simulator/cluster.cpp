@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 
 #include "dht/directory/directory.h"
+#include "dht/timing.h"
 #include "search/forks/rejoin.h"
 
 namespace mosaic::simulator {
@@ -192,6 +194,19 @@ void Cluster::kill_for_good(Peer& peer) {
   crash(peer);
   note(fmt::format("{} is gone for good", peer.name()));
   peer.gone = true;
+}
+
+void Cluster::terminate(const std::vector<Peer*>& peers) {
+  const auto end_run = [](Cluster* cluster, Peer* peer) -> Task<> {
+    co_await peer->node->dht().stop();
+    cluster->world_.clock().post([cluster, peer] { cluster->crash(*peer); });
+  };
+  for (Peer* peer : peers | std::views::filter(&Peer::up)) {
+    note(fmt::format("{} is asked to stop", peer->name()));
+    peer->host.clock().post([this, peer, &end_run] { peer->requests.spawn(end_run(this, peer)); });
+  }
+  std::ignore = world_.run_until([&] { return std::ranges::none_of(peers, &Peer::up); }, dht::kLongestStop);
+  std::ranges::for_each(peers, [this](Peer* peer) { crash(*peer); });
 }
 
 void Cluster::begin_leaving(Peer& peer) {

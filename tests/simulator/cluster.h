@@ -92,6 +92,8 @@ class Cluster {
   void crash(Peer& peer) { stop(peer, false); }
   void cut_power(Peer& peer) { stop(peer, true); }
   void kill_for_good(Peer& peer);
+  // As SIGTERM does. It runs the world until they have all stopped.
+  void terminate(const std::vector<Peer*>& peers);
   // The peer is gone once it has handed everything over, and stays if it cannot.
   void begin_leaving(Peer& peer);
 

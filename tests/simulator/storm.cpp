@@ -120,6 +120,12 @@ void Storm::note(const Peer& peer, std::string_view what) const {
 }
 
 void Storm::stop(Peer& peer) {
+  if (peer.up() && random_.chance(0.4)) {
+    count(Fault::clean_stop);
+    cluster_.terminate({&peer});
+    backups_[peer.number].push_back(peer.host.disk().snapshot());
+    return;
+  }
   const bool keeps_power = random_.chance(0.5);
   if (peer.up()) {
     count(keeps_power ? Fault::crash : Fault::power_cut);

@@ -56,6 +56,82 @@ void refill(StoreRig& rig) {
   rig.save(all);
 }
 
+constexpr uint64_t kRun = 7;
+
+TEST(StoreDamage, AClosingMarkCountsForOneOpening) {
+  StoreRig rig;
+  fill(rig);
+  rig.world.run(rig.store->close(kRun));
+  rig.cut_power();
+  rig.open();
+  EXPECT_EQ(rig.store->closed_by(), kRun);
+  ASSERT_TRUE(rig.sync());
+  rig.restart();
+  EXPECT_EQ(rig.store->closed_by(), 0);
+}
+
+TEST(StoreDamage, AClosingMarkHidesNoLoss) {
+  StoreRig rig;
+  fill(rig);
+  rig.save(batch_of(kWord, "last", 1, "last"));
+  rig.world.run(rig.store->close(kRun));
+  rig.crash();
+  const Snapshot closed = rig.host.disk().snapshot();
+  for (const auto& [name, bytes] : closed) {
+    for (size_t at = 0; at < bytes->size(); at += 1 + (bytes->size() / 20)) {
+      std::string changed = *bytes;
+      changed[at] ^= 4;
+      for (const std::string& harmed : {changed, bytes->substr(0, at)}) {
+        Snapshot files = closed;
+        files[name] = std::make_shared<const std::string>(harmed);
+        std::erase_if(files, [](const auto& file) { return file.second->empty(); });
+        rig.host.disk().restore(files);
+        rig.losses.clear();
+        rig.open();
+        EXPECT_TRUE(rig.store->closed_by() == 0 || rig.contents() == rig.model || !rig.losses.empty()) << name << at;
+        rig.crash();
+      }
+    }
+  }
+}
+
+TEST(StoreDamage, AClosingMarkCountsOnlyOnceTheEarlierLogIsNotNeeded) {
+  StoreRig rig;
+  rig.save(batch_of(kWord, "last", 1, "last"));
+  const std::string earlier = rig.files(".log").at(0);
+  std::vector<Snapshot> steps;
+  {
+    TaskScope closing;
+    closing.spawn(rig.store->close(kRun));
+    const auto is_closed = [&] {
+      steps.push_back(rig.host.disk().snapshot());
+      return closing.size() == 0;
+    };
+    ASSERT_TRUE(rig.world.run_until(is_closed, 10s));
+  }
+  for (Snapshot& files : steps) {
+    rig.crash();
+    files.erase(earlier);
+    rig.host.disk().restore(files);
+    rig.open();
+    EXPECT_TRUE(rig.store->closed_by() == 0 || rig.contents() == rig.model);
+  }
+}
+
+TEST(StoreDamage, ALossAfterClosingTakesTheMarkBack) {
+  StoreRig rig;
+  fill(rig);
+  rig.crash();
+  edit_file(rig, rig.files(".values").at(0), [](std::string& bytes) { bytes[100] ^= 4; });
+  rig.open();
+  rig.world.run(rig.store->close(kRun));
+  ASSERT_TRUE(rig.losses.empty());
+  ASSERT_NE(rig.contents(), rig.model);
+  rig.settle();
+  rig.restart();
+  EXPECT_EQ(rig.store->closed_by(), 0);
+}
+
 TEST(StoreDamage, ATornLogLosesOnlyItsLastWriteAndIsNoFault) {
   for (size_t cut = 1; cut < 45; ++cut) {
     StoreRig rig;

@@ -235,6 +235,13 @@ class MembershipSaver {
   TaskScope scope_;
 };
 
+Task<> stop_cleanly(Runtime* runtime, search::Node* node, std::function<void()> end) {
+  Timer limit(runtime->clock);
+  limit.set(runtime->clock.now() + dht::kLongestStop, end);
+  co_await node->dht().stop();
+  end();
+}
+
 Task<> watch_joining(Runtime* runtime, search::Node* node, MembershipSaver* saver) {
   constexpr Duration kInterval = 100ms;
   for (bool ready = false; !ready;) {
@@ -284,7 +291,8 @@ std::optional<NextRun> run_once(PeerSettings settings, bool stands_by) {
     must_end = true;
     process.stop();
   };
-  signals.async_wait([&end](const boost::system::error_code& /*error*/, int /*signal*/) { end(); });
+  std::function<void()> on_signal = end;
+  signals.async_wait([&on_signal](const boost::system::error_code& /*error*/, int /*signal*/) { on_signal(); });
 
   if (settings.token_file.empty()) {
     settings.token_file = default_token_file();
@@ -370,6 +378,10 @@ std::optional<NextRun> run_once(PeerSettings settings, bool stands_by) {
   Api api({runtime, node, probes, health, images, options, !settings.no_thumbnails, end, note_leaving},
           std::move(access));
   TaskScope tasks;
+  on_signal = [&] {
+    must_end = true;
+    runtime.clock.post([&] { tasks.spawn(stop_cleanly(&runtime, &node, end)); });
+  };
   tasks.spawn(server.serve(&api));
   tasks.spawn(watch_joining(&runtime, &node, &saver));
   RefusalWatch refusal_watch(process, node, options.dht.contacts, settings.rejoin);

@@ -3,13 +3,22 @@
 #include <optional>
 #include <variant>
 
-#include "dht/key.h"
+#include "dht/peer_info.h"
 
 namespace mosaic::dht {
 
 // What this run knows of the data that its store has for one range, whether or not it is a holder just now.
 class Copy {
  public:
+  Copy() = default;
+  // As the run before this one left it at a clean stop, with nothing lost.
+  explicit Copy(Incarnation left_by) : state_(Inherited{left_by}) {}
+
+  // That run, until the copy has been damaged, given up or whole.
+  Incarnation left_by() const {
+    const Inherited* inherited = std::get_if<Inherited>(&state_);
+    return inherited == nullptr ? Incarnation::unknown : inherited->from;
+  }
   // The last epoch whose acknowledged writes it is known to have.
   std::optional<Epoch> whole_through() const {
     const Whole* whole = std::get_if<Whole>(&state_);
@@ -25,27 +34,32 @@ class Copy {
     is_intact_ = true;
   }
   void note_damage() {
-    end<Whole>();
+    note_deletion();
     is_intact_ = false;
   }
-  void note_deletion() { end<Whole>(); }
-  void set_leftover(bool is_leftover) { is_leftover ? void(state_ = Leftover{}) : end<Leftover>(); }
+  void note_deletion() {
+    if (!is_leftover()) {
+      state_ = Unproven{};
+    }
+  }
+  void set_leftover(bool is_now) {
+    if (is_now != is_leftover()) {
+      state_ = is_now ? State(Leftover{}) : Unproven{};
+    }
+  }
 
  private:
   struct Unproven {};
+  struct Inherited {
+    Incarnation from;
+  };
   struct Whole {
     Epoch through;
   };
   struct Leftover {};
+  using State = std::variant<Unproven, Inherited, Whole, Leftover>;
 
-  template <typename State>
-  void end() {
-    if (std::holds_alternative<State>(state_)) {
-      state_ = Unproven{};
-    }
-  }
-
-  std::variant<Unproven, Whole, Leftover> state_;
+  State state_;
   bool is_intact_ = true;
 };
 

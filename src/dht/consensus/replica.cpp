@@ -62,9 +62,10 @@ Replica::Replica(Config config, Incarnation self, Time now, std::optional<Replic
   }
 }
 
-Replica::Replica(const wire::ReplicaNote& note, Incarnation self, Time now)
+Replica::Replica(const wire::ReplicaNote& note, Incarnation self, Time now, Incarnation closed_by)
     : Replica(from_wire(note.config()), self, now, std::nullopt) {
   predates_run_ = true;
+  copy_ = Copy(closed_by);
   noted_ = note;
   noted_.clear_config();
 }

@@ -34,8 +34,8 @@ class Replica {
  public:
   // `earlier` is what this run knew of the range until now.
   Replica(Config config, Incarnation self, Time now, std::optional<Replica> earlier);
-  // As an earlier run left it.
-  Replica(const wire::ReplicaNote& note, Incarnation self, Time now);
+  // As an earlier run left it. See Store::closed_by.
+  Replica(const wire::ReplicaNote& note, Incarnation self, Time now, Incarnation closed_by = Incarnation::unknown);
   // After a split: takes one half out, whose own configuration is not known yet, and goes on as the other.
   Replica split_off(Range half);
   wire::ReplicaNote note() const;
@@ -118,6 +118,7 @@ class Replica {
   void note_deletion();
   bool damaged() const { return holding_.fill == Fill::damaged; }
   bool intact() const { return copy_.is_intact(); }
+  Incarnation copy_left_by() const { return copy_.left_by(); }
   // This peer knew the range before it last started.
   bool predates_run() const { return predates_run_; }
   // Whether the store refuses the range's writes.

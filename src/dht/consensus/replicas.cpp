@@ -57,7 +57,7 @@ void Replicas::load_notes() {
   });
   for (const wire::ReplicaNote& note : notes) {
     carve(from_wire(note.config().range()));
-    save(install(Replica(note, context_.self.incarnation, context_.now())));
+    save(install(Replica(note, context_.self.incarnation, context_.now(), Incarnation{context_.store.closed_by()})));
   }
   for (auto& [first, replica] : replicas_) {
     set_leftover(replica, false);
@@ -225,7 +225,7 @@ void Replicas::save(const Replica& replica) {
 }
 
 bool Replicas::store(Replica& replica, const Batch& entries) {
-  if (overruled_.overlap(replica.config().range)) {
+  if (is_closed_ || overruled_.overlap(replica.config().range)) {
     return false;
   }
   // The reserve is for keeping up with what others have stored, and not for new writes.
@@ -238,6 +238,17 @@ bool Replicas::store(Replica& replica, const Batch& entries) {
     replica.set_unfit(true);
   }
   return is_stored;
+}
+
+Task<> Replicas::close_store() {
+  is_closed_ = true;
+  // A decided epoch that this peer has not heard of may list it in any range that binds it.
+  const auto has_lost_data = [this](const auto& entry) {
+    return !entry.second.intact() && entry.second.binds(context_.self);
+  };
+  if (std::ranges::none_of(replicas_, has_lost_data)) {
+    co_await context_.store.close(static_cast<uint64_t>(context_.self.incarnation));
+  }
 }
 
 void Replicas::tick() {
@@ -396,7 +407,7 @@ std::vector<transport::Contact> Replicas::contacts(const Config& config) const {
 
 bool Replicas::can_answer(Key key) const {
   const Replica* replica = containing(key);
-  return replica != nullptr && replica->is_whole() && context_.now() < replica->lease_until();
+  return !is_closed_ && replica != nullptr && replica->is_whole() && context_.now() < replica->lease_until();
 }
 
 std::optional<Time> Replicas::leased_at(Key key) const {

@@ -52,6 +52,9 @@ class Replicas : public ReplicaView {
   // See Dht::drop_overruled.
   Task<bool> drop_overruled(Range range);
 
+  // Stores and answers nothing from now on, and lets the next run vouch for this one's copies.
+  Task<> close_store();
+
   // Call it about once a second.
   void tick();
 
@@ -98,6 +101,7 @@ class Replicas : public ReplicaView {
   OverruledCopies overruled_{context_.store};
   Lineage lineage_{context_, replicas_};
   Confirmer confirmer_{context_, *this};
+  bool is_closed_ = false;
   TaskScope tasks_;
 };
 

@@ -58,19 +58,21 @@ Task<> Resignations::exchange(transport::Contact holder, wire::Resignation asked
   if (!reply || !given.ParseFromString(reply->body)) {
     co_return;
   }
-  for (const wire::RangeEpoch& at : given.ranges()) {
-    for (Request& request : requests_) {
-      if (request.holder.incarnation == reply->from && request.range == from_wire(at.range()) &&
-          request.epoch == at.epoch()) {
-        request.until = {};
-        request.granted.set();
-      }
+  for (Request& request : requests_) {
+    const auto is_given = [&](const wire::RangeEpoch& at) {
+      return request.holder.incarnation == reply->from && request.range == from_wire(at.range()) &&
+             request.epoch == at.epoch();
+    };
+    if (request.holder.incarnation == Incarnation{given.closed()} || std::ranges::any_of(given.ranges(), is_given)) {
+      request.until = {};
+      request.granted.set();
     }
   }
 }
 
 wire::Resignation Resignations::resign(const wire::Resignation& asked) {
   wire::Resignation given;
+  given.set_closed(context_.store.closed_by());
   for (const wire::RangeEpoch& at : asked.ranges()) {
     if (Replica* replica = replicas_.at(from_wire(at.range()), at.epoch()); replica != nullptr && replica->holds()) {
       replica->resign();

@@ -1,6 +1,7 @@
 #include "dht/placement/plan.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "dht/common_wire.h"
 
@@ -27,6 +28,25 @@ std::vector<Candidate> no_worse_than(size_t holder, const Config& config, std::v
     return candidate.slow && (!place || config.members[*place].suspensions > config.members[holder].suspensions);
   });
   return candidates;
+}
+
+// A listed run that has lost nothing is enough to rebuild the range from, and so is the run that it left its copy to.
+// But once any other run of that peer holds the range, a disk that the listed one left may be an old one.
+// See tests/models/filling.pml.
+void list_new_runs(Config& next, const Survey& survey) {
+  for (PeerInfo& listed : next.history | std::views::join) {
+    for (const std::optional<wire::SurveyReply>& reply : survey.replies) {
+      if (reply && reply->copy_left_by() != 0 && Incarnation{reply->copy_left_by()} == listed.incarnation) {
+        listed = from_wire(reply->peer());
+      }
+    }
+    const auto is_another_run = [&](const Member& member) {
+      return member.holds() && member.peer.id == listed.id && member.peer.incarnation != listed.incarnation;
+    };
+    if (std::ranges::any_of(next.members, is_another_run)) {
+      listed.incarnation = Incarnation::unknown;
+    }
+  }
 }
 
 }  // namespace
@@ -161,7 +181,11 @@ std::optional<Config> Plan::finish(const Situation& situation, const std::vector
       draft_.retire(me, false);
     }
   }
-  return draft_.finish();
+  std::optional<Config> next = draft_.finish();
+  if (next) {
+    list_new_runs(*next, survey_);
+  }
+  return next;
 }
 
 void Plan::staff(const Situation& situation, const std::vector<Candidate>& candidates) {

@@ -72,6 +72,7 @@ wire::SurveyReply Surveyor::answer(const Config& config) {
   }
   reply.set_hesitates(!replica->place() && (seeks_later_epoch(config) || context_.now() < joins_from(*replica)));
   reply.set_intact(replica->intact());
+  reply.set_copy_left_by(static_cast<uint64_t>(replica->copy_left_by()));
   const RangeVerdict verdict = replica->verdict(context_.evidence());
   for (size_t member = 0; member < config.holder_count(); ++member) {
     if (verdict.members[member].unheard >= kLease + verdict.slack) {
@@ -89,9 +90,10 @@ Time Surveyor::joins_from(const Replica& replica) const {
     return context_.now() + kHeartbeatInterval;
   }
   const std::optional<size_t> seat = replica.place() ? std::nullopt : replica.config().seat_of(context_.self);
-  const bool would_hold =
-      seat && (replica.config().members[*seat].holds() || replica.config().members[*seat].suspended);
-  return would_hold ? context_.started_at + kLease : Time::min();
+  const Member* former = seat ? &replica.config().members[*seat] : nullptr;
+  const bool must_wait = former != nullptr && (former->holds() || former->suspended) &&
+                         former->peer.incarnation != Incarnation{context_.store.closed_by()};
+  return must_wait ? context_.started_at + kLease : Time::min();
 }
 
 bool Surveyor::seeks_later_epoch(const Config& config) {

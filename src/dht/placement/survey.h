@@ -30,8 +30,8 @@ class Surveyor {
   Task<Survey> survey(Config config, std::optional<Duration> grace);
 
   // A run that takes over a holder's seat proposes nothing and is not readmitted before then. Voters must wait out
-  // its first lease anyway, and one that keeps crashing would hold them up for ever. It is always still to come for a
-  // peer that is invited to a recovery.
+  // its first lease anyway, and one that keeps crashing would hold them up for ever. Neither applies after a clean
+  // stop. It is always still to come for a peer that is invited to a recovery.
   Time joins_from(const Replica& replica) const;
 
  private:

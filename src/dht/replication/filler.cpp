@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kFirstRetryPause = 100ms;
 constexpr Duration kLongestRetryPause = 2s;
+// The first try fails harmlessly if a holder has yet to hear of the epoch.
+constexpr int kTriesForAllDisks = 2;
 constexpr Duration kEvenOutAfter = 1s;
 constexpr Duration kRoutineComparison = 6h;
 // A first holder that dies leaves writes half passed on. The wait lets its replacement fill first.
@@ -114,6 +116,7 @@ Task<> Filler::fill(Range range, Epoch admitted) {
   wire::Position cursor;
   std::vector<DiskRead> disks_read;
   Epoch disks_read_in = 0;
+  int tries = 0;
   while (const Replica* replica = filling(range, admitted)) {
     if (replica->is_leftover()) {
       co_await Sleep(context_.clock(), kFirstRetryPause);
@@ -128,7 +131,7 @@ Task<> Filler::fill(Range range, Epoch admitted) {
       if (std::exchange(disks_read_in, config.epoch) != config.epoch) {
         disks_read.clear();
       }
-      complete = co_await read_history(config, disks_read);
+      complete = co_await read_history(config, disks_read, ++tries > kTriesForAllDisks);
     } else {
       complete = (co_await difference_.pull(config, sources_of(config), &cursor)).has_value();
     }
@@ -144,7 +147,7 @@ Task<> Filler::fill(Range range, Epoch admitted) {
   }
 }
 
-Task<bool> Filler::read_history(Config config, std::vector<DiskRead>& read) {
+Task<bool> Filler::read_history(Config config, std::vector<DiskRead>& read, bool makes_do) {
   std::vector<PeerInfo> listed;
   for (const DiskSet& set : config.history) {
     std::ranges::copy(set, std::back_inserter(listed));
@@ -165,10 +168,17 @@ Task<bool> Filler::read_history(Config config, std::vector<DiskRead>& read) {
         pulls.push_back(difference_.pull(config, {contact}));
       }
     }
+    const size_t wanted = read.size() + pulls.size();
     for (const std::optional<DiskRead>& disk : co_await when_all(context_.clock(), std::move(pulls))) {
       if (disk) {
         read.push_back(*disk);
       }
+    }
+    if (holders && read.size() < wanted) {
+      if (!makes_do) {
+        co_return false;
+      }
+      replicas_.containing(config.range.first)->plan_comparison(context_.now() + kComparisonAfterCrash);
     }
     if (config.is_recovered_by(read)) {
       co_return true;

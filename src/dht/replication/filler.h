@@ -28,7 +28,8 @@ class Filler {
   // The serving holders in random order, with the silent ones last.
   std::vector<transport::Contact> sources_of(const Config& config);
   // With no holder serving, this merges the disks that the history lists. `read` carries over between tries.
-  Task<bool> read_history(Config config, std::vector<DiskRead>& read);
+  // Unless it `makes_do`, it must read those of all the holders.
+  Task<bool> read_history(Config config, std::vector<DiskRead>& read, bool makes_do);
   // Whether the recent batches of a serving holder have made a returning holder's copy whole.
   Task<bool> catch_up(Config config, Epoch whole_through);
   // Takes the recent batches of those holders, or plans a whole comparison if that may not be enough.

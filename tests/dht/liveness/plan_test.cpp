@@ -26,6 +26,7 @@ struct Row {
   std::string_view restarted{};
   Duration doubt{};
   bool has_mass_outage = false;
+  bool all_are_late = false;
   std::string_view candidates = "HIJ";
 
   bool is_due = true;
@@ -60,12 +61,30 @@ const std::vector<Row> kRows = {
      .silent_for = 6s,
      .next = "ABC//D/ABCEFHI"},
     {.rule = "as long as five remain", .silent = "EFG", .silent_for = 6s, .candidates = "", .next = "ABCD///ABCDE"},
-    {.rule = "a mass outage puts off the copying",
+    {.rule = "a mass outage moves votes as usual",
+     .suspended = "D",
+     .silent = "D",
+     .silent_for = 25s,
+     .has_mass_outage = true,
+     .next = "ABC//D/ABCEFGH"},
+    {.rule = "also those of two",
+     .suspended = "D",
+     .silent = "DG",
+     .silent_for = 6s,
+     .has_mass_outage = true,
+     .next = "ABC//D/ABCEFHI"},
+    {.rule = "but puts off the copying",
      .suspended = "D",
      .silent = "D",
      .silent_for = 44s,
      .has_mass_outage = true,
-     .is_due = false},
+     .next = "ABC//D/ABCEFGH"},
+    {.rule = "as an overload does",
+     .suspended = "D",
+     .silent = "D",
+     .silent_for = 44s,
+     .all_are_late = true,
+     .next = "ABC//D/ABCEFGH"},
     {.rule = "for up to 75 s",
      .suspended = "D",
      .silent = "D",
@@ -101,7 +120,7 @@ Config config_of(const Row& row) {
 }
 
 RangeVerdict verdict_of(const Config& config, const Row& row) {
-  RangeVerdict verdict{.doubt = row.doubt, .holders_unheard = 0s};
+  RangeVerdict verdict{.doubt = row.doubt, .all_are_late = row.all_are_late, .holders_unheard = 0s};
   for (const Member& member : config.members) {
     const Duration silence = has(row.silent, member) ? row.silent_for : 0s;
     verdict.members.push_back({.is_slow = has(row.slow, member),
@@ -170,6 +189,22 @@ TEST(Plan, FollowsEachRule) {
     EXPECT_EQ(situation.due(tries) <= kNow, row.is_due);
     EXPECT_EQ(plan_for(situation, row), row.next);
   }
+}
+
+// The run of A that the history lists once the last two holders have been readmitted.
+Incarnation listed_after_restart(uint64_t copy_left_by) {
+  const Row row{.self = 'E', .suspended = "CD", .silent = "CD", .restarted = "AB"};
+  const Replica replica(config_of(row), peer_named(row.self).incarnation, kNow, std::nullopt);
+  const Situation situation{replica, verdict_of(replica.config(), row), kNow, {}};
+  Survey survey = survey_of(replica.config(), row);
+  survey.replies.front()->set_copy_left_by(copy_left_by);
+  return Plan(situation, survey, {}).finish(situation, {}, false)->history.front().front().incarnation;
+}
+
+TEST(Plan, ListsANewRunOnlyIfTheListedOneLeftItTheCopy) {
+  EXPECT_EQ(listed_after_restart(1), Incarnation{101});
+  EXPECT_EQ(listed_after_restart(77), Incarnation::unknown);
+  EXPECT_EQ(listed_after_restart(0), Incarnation::unknown);
 }
 
 }  // namespace

@@ -13,6 +13,7 @@ class MemoryStore final : public Store {
   struct Contents {
     std::map<std::pair<Key, std::string>, std::pair<Version, std::string>> entries;
     std::map<std::string, std::string, std::less<>> notes;
+    uint64_t closed_by = 0;
   };
 
   MemoryStore(Clock& clock, Contents& contents) : clock_(clock), contents_(contents) {}
@@ -69,6 +70,12 @@ class MemoryStore final : public Store {
   uint64_t room_bytes() const override { return full || nearly_full || has_failed ? 0 : bytes_left; }
   void on_loss(std::function<void(Range)> handler) override { on_loss_ = std::move(handler); }
 
+  Task<> close(uint64_t run) override {
+    contents_.closed_by = run;
+    co_return;
+  }
+  uint64_t closed_by() const override { return closed_by_; }
+
   void put_note(std::string_view name, std::string_view value) override {
     contents_.notes.erase(std::string(name));
     if (!value.empty()) {
@@ -97,6 +104,7 @@ class MemoryStore final : public Store {
  private:
   Clock& clock_;
   Contents& contents_;
+  uint64_t closed_by_ = std::exchange(contents_.closed_by, 0);
   std::function<void(Range)> on_loss_;
 };
 
