@@ -1,5 +1,6 @@
 // Measures what gossip costs a peer when much changes at once, in the simulator, with the real transport and tables.
 // Computing takes no simulated time, so the CPU figures are the simulator's own, divided by the number of peers.
+// The last two columns count the datagrams that one peer sends or receives.
 //
 //   gossip_floods PEERS ON_A_MACHINE DEPTH WORDS
 //
@@ -65,9 +66,12 @@ class Words : public Topic {
 
 class Bench {
  public:
-  Bench(size_t peers, size_t mates, uint8_t depth) : peers_(peers), mates_(mates), depth_(depth), received_(peers) {
+  Bench(size_t peers, size_t mates, uint8_t depth)
+      : peers_(peers), mates_(mates), depth_(depth), received_(peers), handled_(peers) {
     world().fabric().set_filter([this](Address from, Address to, std::string_view datagram) {
       received_.at(index_of(to)) += datagram.size();
+      ++handled_.at(index_of(from));
+      ++handled_.at(index_of(to));
       crossed_ += index_of(from) / mates_ != index_of(to) / mates_ ? datagram.size() : 0;
       return true;
     });
@@ -193,12 +197,18 @@ class Bench {
     for (size_t index = 0; index < peers_; index += 1 + (peers_ / 50), ++sampled) {
       stale += stale_routes(network_[index]);
     }
+    std::array<double, 2> most_handled{};
+    for (size_t index = 0; index < peers_; ++index) {
+      double& most = most_handled.at(index % mates_ == 0 ? 0 : 1);
+      most = std::max(most, static_cast<double>(std::exchange(handled_[index], 0)) / length);
+    }
     const simulated::Fabric& fabric = world().fabric();
-    fmt::print("{:<32}{:>7.1f}{:>11.1f}{:>9.1f}{:>9.1f}{:>10.2f}{:>8.2f}{:>8}\n", what, length,
+    fmt::print("{:<32}{:>7.1f}{:>11.1f}{:>9.1f}{:>9.1f}{:>10.2f}{:>8.2f}{:>8}{:>17.0f}{:>15.0f}\n", what, length,
                static_cast<double>(fabric.datagrams_sent() - datagrams_before_) * each,
                static_cast<double>(fabric.bytes_sent() - bytes_before_) * each / 1000,
                static_cast<double>(std::ranges::max(received_)) / length / 1000,
-               static_cast<double>(crossed_) * each / 1000, cpu * each * 1000, stale / std::max<size_t>(sampled, 1));
+               static_cast<double>(crossed_) * each / 1000, cpu * each * 1000, stale / std::max<size_t>(sampled, 1),
+               most_handled[0], most_handled[1]);
     std::ignore = std::fflush(stdout);
     since_ = world().now();
     datagrams_before_ = fabric.datagrams_sent();
@@ -212,6 +222,8 @@ class Bench {
   size_t mates_;
   uint8_t depth_;
   std::vector<uint64_t> received_;
+  // Datagrams, sent or received.
+  std::vector<uint64_t> handled_;
   uint64_t crossed_ = 0;
   RoutingNetwork network_{1};
   std::deque<Words> words_;
@@ -223,8 +235,8 @@ class Bench {
 };
 
 void measure(size_t peers, size_t mates, uint8_t depth, uint32_t words) {
-  fmt::print("{:<32}{:>7}{:>11}{:>9}{:>9}{:>10}{:>8}{:>8}\n", "for a peer's second", "seconds", "datagrams", "KB",
-             "most in", "crossing", "CPU ms", "stale");
+  fmt::print("{:<32}{:>7}{:>11}{:>9}{:>9}{:>10}{:>8}{:>8}{:>17}{:>15}\n", "for a peer's second", "seconds", "datagrams",
+             "KB", "most in", "crossing", "CPU ms", "stale", "busiest gateway", "busiest other");
   Bench bench(peers, mates, depth);
   bench.start(words);
   bench.deal();

@@ -116,13 +116,14 @@ class Gossip::Engine {
     if (link.told_in_full) {
       return links_->is_large() ? kGapInBulk + rest_in_bulk(rpc_) : usual;
     }
-    // A stale route costs only a redirect, but peers that start together are waiting to meet.
+    // A stale route costs only a redirect. But readers wait for a peer that is gone, and newcomers to meet each other.
     const auto peers = static_cast<size_t>(TopicId::peers);
+    const bool is_of_peers = link.feed.told(peers) < facts_[peers].log.end();
     const auto mates = static_cast<int64_t>(std::max<size_t>(partners_->mate_count(), 1));
-    const Duration longest = link.is_mate
-                                 ? kGapBetweenMates
-                                 : std::clamp(kGatewaysGapOverMates / mates, kGapBetweenMates / 4, kGapBetweenMates);
-    const Duration gap = link.feed.told(peers) < facts_[peers].log.end() ? std::min(usual, longest) : longest;
+    const Duration least = kGapBetweenMates / (is_of_peers ? 4 : 2);
+    const Duration longest =
+        link.is_mate ? kGapBetweenMates : std::clamp(kGatewaysGapOverMates / mates, least, kGapBetweenMates);
+    const Duration gap = is_of_peers ? std::min(usual, longest) : longest;
     return links_->shares_machine() ? gap : usual;
   }
 
