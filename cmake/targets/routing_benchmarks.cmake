@@ -1,4 +1,4 @@
-foreach(benchmark gossip_floods gossip_scale network_scale read_proofs read_tail)
+foreach(benchmark directory_chores gossip_floods gossip_scale network_scale read_proofs read_tail)
   add_executable(${benchmark} bench/${benchmark}.cpp)
   target_include_directories(${benchmark} PRIVATE ${CMAKE_SOURCE_DIR})
   target_link_libraries(${benchmark} PRIVATE mosaic_dht)

@@ -148,12 +148,7 @@ std::optional<transport::Contact> AddressBook::long_shot() {
   if (missing && missing->address != peers_.self().address) {
     pool.push_back(missing->address);
   }
-  peers_.rows().ascend({}, [&](const PeerRow& row) {
-    if (row.alive()) {
-      std::erase(pool, row.info.address);
-    }
-    return !pool.empty();
-  });
+  std::erase_if(pool, [this](Address address) { return peers_.at_address(address).has_value(); });
   if (pool.empty()) {
     return std::nullopt;
   }

@@ -14,6 +14,8 @@ namespace {
 constexpr size_t kFewGone = 256;
 constexpr std::chrono::seconds kKeepFewGone = 24h * 7;
 constexpr std::chrono::seconds kKeepManyGone = 1h;
+// Every ten minutes. That is several times the usual churn, and takes under a millisecond.
+constexpr size_t kMostForgottenAtOnce = 2048;
 // A mass outage takes more than a few peers, and more than one in so many, within this time.
 constexpr size_t kFewLost = 4;
 constexpr size_t kPeersForEachLost = 14;
@@ -174,6 +176,11 @@ void PeerTable::store(const PeerRow& row) {
                     [&](const Loss& loss) { return loss.peer == row.info.id && now < loss.at + kDeniedWithin; });
     }
   }
+  if (!row.alive() && row.info.id != self_.id) {
+    missing_.put({row.info.id, row.gone_at});
+  } else if (missing_.find(row.order()) != nullptr) {
+    missing_.erase(row.order());
+  }
   rows_.put(row);
   if (on_change_) {
     on_change_();
@@ -192,6 +199,8 @@ size_t PeerTable::count_from(Level level) const {
 
 void PeerTable::count_in(const PeerInfo& peer) {
   ++alive_;
+  alive_by_address_.add(peer.address.packed(), peer.id);
+  alive_by_machine_.add(peer.machine, peer.id);
   ++alive_in_region_[peer.region];
   const Mates::value_type rank{peer.address, peer.id};
   Machine& machine = machines_[peer.machine];
@@ -205,6 +214,8 @@ void PeerTable::count_in(const PeerInfo& peer) {
 
 void PeerTable::count_out(const PeerInfo& peer) {
   --alive_;
+  alive_by_address_.remove(peer.address.packed(), peer.id);
+  alive_by_machine_.remove(peer.machine, peer.id);
   if (--alive_in_region_.at(peer.region) == 0) {
     alive_in_region_.erase(peer.region);
   }
@@ -225,13 +236,12 @@ const PeerRow* PeerTable::first_on(uint32_t machine) {
   }
   std::optional<Mates::value_type>& first = known->second.first;
   if (!first) {
-    rows_.ascend({}, [&](const PeerRow& row) {
-      const Mates::value_type rank{row.info.address, row.info.id};
-      if (row.info.machine == machine && row.alive() && (!first || rank < *first)) {
+    for (const PeerId id : alive_by_machine_.find(machine)) {
+      const PeerInfo& peer = find(id)->info;
+      if (const Mates::value_type rank{peer.address, id}; peer.machine == machine && (!first || rank < *first)) {
         first = rank;
       }
-      return true;
-    });
+    }
   }
   return first ? find(first->second) : nullptr;
 }
@@ -320,22 +330,17 @@ void PeerTable::change_own_condition(const std::function<void(Condition&)>& chan
 void PeerTable::forget_long_gone() {
   const std::chrono::seconds keep = rows_.size() - alive_ > kFewGone ? kKeepManyGone : kKeepFewGone;
   const int64_t cutoff = age_seconds() - keep.count();
-  for (const PeerRow& row : missing()) {
-    if (row.gone() && row.gone_at < cutoff) {
-      rows_.erase(row.order());
+  std::vector<RingOrder> forgotten;
+  missing_.ascend({}, [&](const Missing& peer) {
+    if (peer.gone_at != 0 && peer.gone_at < cutoff) {
+      forgotten.push_back(peer.order());
     }
-  }
-}
-
-std::vector<PeerRow> PeerTable::missing() const {
-  std::vector<PeerRow> found;
-  rows_.ascend({}, [&](const PeerRow& row) {
-    if (!row.alive() && row.info.id != self_.id) {
-      found.push_back(row);
-    }
-    return found.size() < rows_.size() - alive_;
+    return forgotten.size() < kMostForgottenAtOnce;
   });
-  return found;
+  for (const RingOrder& order : forgotten) {
+    rows_.erase(order);
+    missing_.erase(order);
+  }
 }
 
 std::vector<PeerInfo> PeerTable::near(Key key, size_t count) const {
@@ -371,24 +376,21 @@ std::vector<PeerInfo> PeerTable::sample(size_t count) const {
 }
 
 std::optional<PeerInfo> PeerTable::at_address(Address address) const {
-  std::optional<PeerInfo> found;
-  rows_.ascend({}, [&](const PeerRow& row) {
-    if (row.info.address == address && row.alive()) {
-      found = row.info;
+  for (const PeerId id : alive_by_address_.find(address.packed())) {
+    if (const PeerInfo& peer = find(id)->info; peer.address == address) {
+      return peer;
     }
-    return !found;
-  });
-  return found;
+  }
+  return std::nullopt;
 }
 
 std::optional<PeerInfo> PeerTable::sample_missing() const {
-  const std::vector<PeerRow> rows = missing();
-  if (rows.empty()) {
+  if (missing_.size() == 0) {
     return std::nullopt;
   }
-  const PeerRow& one = rows[runtime_.random.below(rows.size())];
-  const PeerRow& other = rows[runtime_.random.below(rows.size())];
-  return (one.gone_at > other.gone_at ? one : other).info;
+  const Missing& one = missing_.at(runtime_.random.below(missing_.size()));
+  const Missing& other = missing_.at(runtime_.random.below(missing_.size()));
+  return find((one.gone_at > other.gone_at ? one : other).peer)->info;
 }
 
 }  // namespace mosaic::dht

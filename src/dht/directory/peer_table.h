@@ -13,6 +13,7 @@
 #include <string_view>
 #include <vector>
 
+#include "dht/directory/peer_index.h"
 #include "dht/directory/ring_table.h"
 #include "dht/gossip/gossip.h"
 #include "dht/peer_info.h"
@@ -133,16 +134,21 @@ class PeerTable : public Topic {
   const Mates& mates() const { return mates_; }
   // The peer of that machine with the lowest address, or null.
   const PeerRow* first_on(uint32_t machine);
-  // Takes a pass over the table.
   std::optional<PeerInfo> at_address(Address address) const;
 
-  // A random peer that is not alive, more likely one that went lately. Takes a pass over the table.
+  // A random peer that is not alive, more likely one that went lately.
   std::optional<PeerInfo> sample_missing() const;
 
  private:
   struct Loss {
     PeerId peer{};
     Time at;
+  };
+  struct Missing {
+    PeerId peer{};
+    uint32_t gone_at = 0;
+
+    RingOrder order() const { return {static_cast<uint64_t>(peer), 0}; }
   };
   struct Machine {
     uint32_t alive = 0;
@@ -157,8 +163,6 @@ class PeerTable : public Topic {
   // Every run starts with stamp 1, so a client's row of an ended run may outrank that of the present one. Nobody
   // fetches a client's rows, so it hands that one in, for the peer to outbid.
   void dispute(PeerId id);
-  // The other peers that are not alive.
-  std::vector<PeerRow> missing() const;
   void store(const PeerRow& row);
   void change_own_condition(const std::function<void(Condition&)>& change);
 
@@ -170,6 +174,10 @@ class PeerTable : public Topic {
   const Time started_;
   std::function<void()> on_change_;
   RingTable<PeerRow> rows_;
+  // The other peers that are not alive.
+  RingTable<Missing> missing_;
+  PeerIndex alive_by_address_;
+  PeerIndex alive_by_machine_;
   size_t alive_ = 0;
   std::map<Level, size_t> alive_at_level_;
   // When the latest peers went without leaving, newest first, and just enough of them to tell a mass outage.
