@@ -31,7 +31,7 @@ def watch(filler: Peer, name_of_range: str) -> None:
 
 
 def measure(network: Network, options: argparse.Namespace) -> None:
-    largest = max((one for peer in network.peers for one in ranges_of(peer)), key=lambda one: one["bytes"])
+    largest = max((one for peer in network.peers for one in ranges_of(peer)), key=lambda one: int(one["bytes"]))
     (filler,) = (peer for peer in network.peers if peer.address not in largest["serving"])
     (victim,) = (peer for peer in network.peers if peer.address == largest["serving"][-1])
     others = ("--only", ",".join(peer.name for peer in network.peers if peer != victim))

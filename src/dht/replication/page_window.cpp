@@ -18,10 +18,12 @@ constexpr double kMostPagesInAStretch = 6;
 constexpr Duration kGuessedRoundTrip = 150ms;
 // The queue that it settles at is this, and a share of the round trip.
 constexpr Duration kLeastQueue = 1ms;
-constexpr int kQueuesInARoundTrip = 12;
+constexpr int kQueuesInARoundTrip = 20;
 // In each round trip, as a share of the window. The queue overshoots by about as much of a round trip.
 constexpr double kOpening = 0.25;
 constexpr double kSharpestClosing = 0.5;
+// A queue that has been gone for this many round trips was only a stall.
+constexpr double kClearWindowsToReopen = 4;
 // Searches from next door pass this peer's queue too, and they have no long round trip to hide it in.
 constexpr int kWeightOfOwnQueue = 10;
 // What delays single pages for this long is a longer path, or a queue of others' making.
@@ -51,7 +53,9 @@ void PageWindow::measure(size_t asked_bytes, Duration took, Duration own_queue) 
   const Duration allowed = kLeastQueue + (quickest_ / kQueuesInARoundTrip);
   // A page that lost a datagram is late by itself. A queue delays them all.
   const Duration headroom = allowed - std::ranges::min(excess_);
-  has_met_a_queue_ |= headroom < 0s;
+  const bool is_clear = 4 * headroom > 3 * allowed;
+  clear_windows_ = is_clear ? clear_windows_ + (static_cast<double>(asked_bytes) / bytes_) : 0;
+  has_met_a_queue_ = headroom < 0s || (has_met_a_queue_ && clear_windows_ < kClearWindowsToReopen);
   // Half of what would use up the headroom, since the effect shows only a round trip later.
   const double step = has_met_a_queue_ ? Seconds(headroom) / Seconds(2 * (quickest_ + kLeastQueue)) : kOpening;
   const bool may_open = excess <= allowed && 2 * static_cast<double>(under_way_) >= bytes_;

@@ -27,6 +27,8 @@ class PageWindow {
   size_t under_way_ = 0;
   Time next_at_ = Time::min();
   bool has_met_a_queue_ = false;
+  // How many times over the window has been answered with hardly any queue.
+  double clear_windows_ = 0;
   Duration quickest_ = Duration::max();
   // What the latest answers took beyond that.
   std::array<Duration, 3> excess_{};
