@@ -53,3 +53,17 @@ def night(stage: Stage) -> None:
         Phase("morning", 30, lambda: stage.start(laptops, "--part-time"), searches=0.999),
     ]
     stage.play(phases, stage.besides(laptops))
+
+
+def lose_quorums(stage: Stage) -> None:
+    """A third of the peers go off unannounced, so that some ranges have no quorum until they return."""
+    off = stage.random.sample(stage.peers, len(stage.peers) // 3)
+    phases = [
+        Phase("calm", 15),
+        Phase("a third goes off", 20, lambda: stage.stop(off)),
+        Phase("without them", 20),
+        Phase("they return", 30, lambda: stage.start(off)),
+    ]
+    calm, _, stuck, _ = (summary["search"] for summary in stage.play(phases, stage.besides(off)))
+    stage.expect(2 * stuck["complete"] < stuck["sent"], "most searches need a range without a quorum")
+    stage.expect(stuck["p50_ms"] <= 2 * calm["p50_ms"], "their median is within twice the calm one")

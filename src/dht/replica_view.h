@@ -16,6 +16,8 @@ class ReplicaView {
   // Whether the store holds, at this instant, every acknowledged write to the key. Ask after reading, since a pause
   // can outlast the lease.
   virtual bool can_answer(Key key) const = 0;
+  // Whether it has a seat in the key's range, and has been unable to answer for longer than a change of epoch takes.
+  virtual bool is_long_unable(Key /*key*/) const { return false; }
   // `can_answer` trusts this peer's clock, which stands still in some frozen machines. This gives, in order, the keys
   // for which it then covers every write that was acknowledged before this call, whatever the clock did.
   virtual Future<std::vector<Key>> confirm(std::vector<Key> keys) = 0;

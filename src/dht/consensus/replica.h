@@ -92,6 +92,8 @@ class Replica {
   void count_grant(Incarnation voter, Time asked_at);
   std::optional<Time> granted_at(size_t voter) const { return ties_[voter].granted_at; }
   Time lease_until() const { return holding_.lease_until; }
+  // In this epoch. Below zero while it has one.
+  Duration without_lease_for(Time now) const { return now - std::max(lease_until(), learned_at_); }
   // Gives up the lease for the rest of the epoch, so that this holder can be dropped at once.
   void resign();
   bool resigned() const { return resigned_; }

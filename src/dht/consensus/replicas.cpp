@@ -410,6 +410,12 @@ bool Replicas::can_answer(Key key) const {
   return !is_closed_ && replica != nullptr && replica->is_whole() && context_.now() < replica->lease_until();
 }
 
+bool Replicas::is_long_unable(Key key) const {
+  const Replica* replica = containing(key);
+  return replica != nullptr && !replica->outdated() && replica->config().seat_of(context_.self) &&
+         replica->without_lease_for(context_.now()) > kLease;
+}
+
 std::optional<Time> Replicas::leased_at(Key key) const {
   return can_answer(key) ? std::optional(containing(key)->lease_until() - kTrustedLease) : std::nullopt;
 }

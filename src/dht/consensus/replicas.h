@@ -65,6 +65,7 @@ class Replicas : public ReplicaView {
   bool can_answer(Key key) const override;
   Future<std::vector<Key>> confirm(std::vector<Key> keys) override { return confirmer_.confirm(std::move(keys)); }
   std::optional<Duration> time_to_confirm() const override { return confirmer_.usual_time(); }
+  bool is_long_unable(Key key) const override;
   std::optional<Time> leased_at(Key key) const override;
   uint32_t admissions() const override { return admissions_; }
   void count_read(Key key) override;

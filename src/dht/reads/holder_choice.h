@@ -15,6 +15,8 @@ struct TriedHolders {
   Epoch epoch = 0;
   uint64_t places = 0;
   uint64_t last = 0;
+  // Those that gave Verdict::long_unable.
+  uint64_t unable = 0;
 
   void take_back_last() { places &= ~last; }
 };

@@ -23,6 +23,8 @@ constexpr Duration kLeastCallTimeout = 1s;
 constexpr int kPatiencesInCallTimeout = 8;
 // A round trip passes two queues, and some are twice as long as the middling one.
 constexpr int kQueuesBeforeHedge = 4;
+// A peer that is wrongly listed as gone denies it sooner.
+constexpr Duration kSurelyGoneAfter = 5s;
 constexpr size_t kMaxRequestBytes = size_t{64} * 1024;
 constexpr size_t kQuestionHeaderBytes = 11;
 // Room for a search's first round, since growing to it would allocate and copy eight times.
@@ -205,8 +207,51 @@ void ReadRun::move_on(uint32_t index) {
   }
 }
 
+// Only reads with a proof are for a client that would rather have the rest of its answer. Others wait for the range.
+bool ReadRun::is_hopeless(const Read& read) const {
+  if (!proof_ || read.ended || read.tried.places == 0) {
+    return false;
+  }
+  const RouteRow* route = context_.directory.routes().find(read.key);
+  if (route == nullptr || route->epoch != read.tried.epoch) {
+    return false;
+  }
+  const PeerTable& peers = context_.directory.peers();
+  uint64_t unable = read.tried.unable;
+  // An unable holder sends its own rows of the others, which gossip may be slow to bring.
+  const Duration doubt = unable == 0 ? kSurelyGoneAfter : 0s;
+  return std::ranges::all_of(context_.directory.routes().holders(*route), [&](PeerId holder) {
+    const PeerRow* row = peers.find(holder);
+    return (std::exchange(unable, unable >> 1) & 1) != 0 ||
+           (row != nullptr && row->gone() && !row->condition.leaving && peers.gone_for(*row) >= doubt);
+  });
+}
+
+void ReadRun::note_unable(Read& read, PeerId holder) const {
+  const RouteTable& routes = context_.directory.routes();
+  if (const RouteRow* route = routes.find(read.key); route != nullptr && route->epoch == read.tried.epoch) {
+    const std::span<const PeerId> holders = routes.holders(*route);
+    const auto place = std::ranges::find(holders, holder);
+    read.tried.unable |= place != holders.end() ? uint64_t{1} << (place - holders.begin()) : 0;
+  }
+}
+
+void ReadRun::end_if_hopeless(uint32_t read) {
+  if (!is_hopeless(reads_[read])) {
+    return;
+  }
+  // Nobody has vouched for the route.
+  if (reads_[read].tried.unable == 0) {
+    context_.directory.refresh_in_background(reads_[read].key);
+  }
+  end(read, std::nullopt);
+}
+
 void ReadRun::dispatch() {
   std::vector<uint32_t> batch = std::exchange(queued_, {});
+  for (const uint32_t read : batch) {
+    end_if_hopeless(read);
+  }
   std::erase_if(batch, [this](uint32_t read) { return reads_[read].ended; });
   std::vector<HolderChoice::Wish>& wishes = context_.wishes;
   wishes.clear();
@@ -446,7 +491,7 @@ void ReadRun::send(uint32_t index, Duration patience, bool in_volley) {
       const Duration took = context.clock.now() - sent - context.network.waited();
       const Volley* volley = run ? run->volley_awaiting(index) : nullptr;
       const bool in_time = in_volley ? volley != nullptr : took <= context.latency.patience(holder);
-      const bool has_declined = ReplyReader(reply->body).next().verdict == Verdict::not_mine;
+      const bool has_declined = ReplyReader(reply->body).next().declines();
       context.latency.answered(holder, in_time && !has_declined, reply->queue_delay);
       // Only the first reply to a volley has not queued behind the others.
       if (!in_volley || (in_time && !volley->has_replies())) {
@@ -505,9 +550,14 @@ void ReadRun::take_reply(uint32_t index, Incarnation from, std::string_view repl
   for (uint32_t offset = 0; offset < attempts_[index].count; ++offset) {
     const uint32_t place = attempted_[attempts_[index].first + offset];
     const ReplyReader::Item item = reader.next();
-    if (item.verdict == Verdict::not_mine) {
+    if (item.declines()) {
       redirected = true;
       context_.directory.absorb(item.bytes);
+    }
+    // Also if the read has been hedged since, most likely to a holder that is gone.
+    if (item.verdict == Verdict::long_unable) {
+      note_unable(reads_[place], attempts_[index].holder.value_or(PeerInfo{}).id);
+      end_if_hopeless(place);
     }
     if (Read& read = reads_[place]; !read.ended && item.verdict == Verdict::answered) {
       has_helped = true;
@@ -520,6 +570,10 @@ void ReadRun::take_reply(uint32_t index, Incarnation from, std::string_view repl
         read.odds.reset();
         read.rests = 0;
         read.was_declined = false;
+      } else if (item.verdict == Verdict::long_unable) {
+        has_declined = true;
+        // It is no sign of load, and each holder says it once, so the others are asked at once and free of charge.
+        read.tried.places |= read.rests > 0 ? ~uint64_t{0} : 0;
       } else {
         has_declined = true;
         read.note_failure(std::exchange(read.was_declined, true));

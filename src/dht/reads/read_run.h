@@ -107,6 +107,10 @@ class ReadRun : public std::enable_shared_from_this<ReadRun> {
   void enqueue(uint32_t read);
   // Sends what is queued, then ends the session or sets its timer.
   void advance();
+  // Whether it has been tried, and each holder is gone or has long been unable to answer.
+  bool is_hopeless(const Read& read) const;
+  void note_unable(Read& read, PeerId holder) const;
+  void end_if_hopeless(uint32_t read);
   void dispatch();
   uint32_t open_attempt(std::optional<PeerInfo> holder, std::span<const uint32_t> reads);
   // A near holder that is late has probably only lost a datagram, so it is asked again beside a far one.

@@ -246,7 +246,7 @@ Verdict ReadServer::append_answer(const ServiceQuestion& asked, const Footing& f
     out.resize(start);
   }
   append_route(key, out);
-  return Verdict::not_mine;
+  return replicas_.is_long_unable(key) ? Verdict::long_unable : Verdict::not_mine;
 }
 
 void ReadServer::append_route(Key key, std::string& out) {

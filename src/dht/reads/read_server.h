@@ -35,6 +35,8 @@ enum class Verdict : uint8_t {
   answered,
   // With a description of the holder's route for the key, unless the reply has that already.
   not_mine,
+  // The same, from a peer for which that is unlikely to change soon. See ReplicaView::is_long_unable.
+  long_unable,
   // The reply is full. Ask again.
   deferred,
 };
@@ -45,6 +47,8 @@ class ReplyReader {
   struct Item {
     Verdict verdict;
     std::string_view bytes;
+
+    bool declines() const { return verdict == Verdict::not_mine || verdict == Verdict::long_unable; }
   };
 
   explicit ReplyReader(std::string_view reply) : reader_(reply) {}

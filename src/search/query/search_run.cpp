@@ -51,6 +51,7 @@ SearchRun::Flight::Flight(SearchRun& run, Time deadline)
     : session(run.reads_, deadline, std::bind_front(&SearchRun::on_read, &run), run.proof_),
       lookups(run.index_, session,
               [this, &run](uint32_t lookup, const storage::Nearest* answer) { run.on_lookup(owners[lookup], answer); }),
+      deadline(deadline),
       takes_more_until(deadline - ((deadline - run.clock_.now()) * 2 / 3)) {}
 
 Task<Outcome<SearchAnswer>> SearchRun::answer(Time deadline) {
@@ -227,7 +228,7 @@ void SearchRun::on_read(uint64_t tag, std::optional<std::string_view> answer) {
   } else {
     const dht::Key image = records_read_[tag];
     shortlist_.set_standing(image, take_record(image, RecordReader::parse(answer)));
-    if (!answer && image != query_.id.key) {
+    if (!answer && image != query_.id.key && clock_.now() >= flight_->deadline) {
       overdue_.push_back(image);
     }
   }

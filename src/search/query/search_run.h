@@ -79,6 +79,7 @@ class SearchRun {
     // For each of those its position in `findings_`, or kOfTwins. A descriptor may ask several words.
     std::vector<size_t> owners;
     size_t lookups_ended = 0;
+    Time deadline;
     // Reads that are added later might not be answered by the deadline.
     Time takes_more_until;
   };

@@ -77,5 +77,33 @@ TEST(ARegion, IsLostForGoodAndSearchesStayCompleteThroughTheRepairs) {
   EXPECT_GE(network.service(kPublish, from, end).share_served(), 0.999);
 }
 
+TEST(LostQuorums, MakeSearchesPartialWithoutAWait) {
+  ThreeRegions network(150, 150, 1);
+  for (Peer& peer : network.cluster.peers()) {
+    if (network.world.random().below(3) == 0) {
+      network.cluster.crash(peer);
+    }
+  }
+  network.world.run_for(20s);
+  const vision::synthetic::Generator generator;
+  std::vector<Duration> waits;
+  for (Peer* peer : network.cluster.running()) {
+    if (peer->number % 3 == peer->number / 3 % 3) {
+      const Time began = network.world.now();
+      const auto answer = network.world.run(peer->node->searcher().search({.image = generator.image(peer->number)}));
+      if (answer && answer->partial()) {
+        waits.push_back(network.world.now() - began);
+      }
+    }
+  }
+  network.finish();
+  ASSERT_GT(waits.size(), 25);
+  std::ranges::sort(waits);
+  RecordProperty("median_ms", std::to_string(waits[waits.size() / 2] / 1ms));
+  RecordProperty("p90_ms", std::to_string(waits[waits.size() * 9 / 10] / 1ms));
+  // The lookups and then the records may each have to ask in both other regions.
+  EXPECT_LT(waits[waits.size() * 9 / 10] / 1ms, 700);
+}
+
 }  // namespace
 }  // namespace mosaic::simulator
