@@ -11,8 +11,6 @@ constexpr size_t kFactsInAMessage = 512;
 constexpr size_t kBytesInAMessage = size_t{48} * 1024;
 // Enough for the routes of a lost machine to pass at once.
 constexpr Duration kSavings = 10s;
-// Enough for the news that follows a change in what is popular.
-constexpr Duration kUrgentSavings = 3min;
 
 }  // namespace
 
@@ -49,7 +47,7 @@ void Feed::withhold(wire::News& news) const {
   }
 }
 
-bool Feed::tell(FactStore& facts, Time now, wire::News& news) {
+bool Feed::tell(FactStore& facts, Time now, Duration urgent_savings, wire::News& news) {
   withhold(news);
   std::string& out = *news.mutable_facts();
   size_t room = kFactsInAMessage;
@@ -81,7 +79,7 @@ bool Feed::tell(FactStore& facts, Time now, wire::News& news) {
       });
       room = out.size() < kBytesInAMessage ? room - 1 : 0;
       budgets_.at(topic).spend(is_charged ? out.size() - before : 0, share,
-                               now - (shelf.topic->is_urgent() ? kUrgentSavings : kSavings));
+                               now - (shelf.topic->is_urgent() ? urgent_savings : kSavings));
     }
     span.set_to(told);
     behind_[topic] = told < shelf.log.end() && !shelf.in_bulk;

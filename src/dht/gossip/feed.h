@@ -20,8 +20,8 @@ class Feed {
 
   bool has_news(FactStore& facts) const;
   // Adds as much news as one message and the other end's allowance have room for. Returns whether it was the message
-  // that had no more.
-  bool tell(FactStore& facts, Time now, wire::News& news);
+  // that had no more. An urgent topic may save up its allowance for `urgent_savings`.
+  bool tell(FactStore& facts, Time now, Duration urgent_savings, wire::News& news);
   // Says only where both ends stand.
   void withhold(wire::News& news) const;
   // Returns the topics in which news was missed.

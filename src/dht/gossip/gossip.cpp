@@ -27,6 +27,9 @@ constexpr Duration kGather = 2ms;
 constexpr uint32_t kSharedAllowance = 12'000;
 constexpr uint32_t kLoneAllowance = 3'000;
 constexpr uint32_t kPullAllowance = 3'000;
+// Urgent topics may save up for this long. A tenth of 60,000 peers that is cut off and returns makes 800 kB of news.
+constexpr Duration kSharedSavings = 3min;
+constexpr Duration kLoneSavings = 6min;
 constexpr Duration kCongestionThatHalvesNews = 60ms;
 
 constexpr Period kNewsGap{4ms, 20ms, 2s, 48};
@@ -150,7 +153,7 @@ class Gossip::Engine {
     if (withhold) {
       link.feed.withhold(news);
     } else {
-      link.told_in_full = link.feed.tell(facts_, now(), news);
+      link.told_in_full = link.feed.tell(facts_, now(), links_->shares_machine() ? kSharedSavings : kLoneSavings, news);
       // Little news climbs the tree, so it need not wait because other news has just come down.
       if (!news.facts().empty() || news.is_behind() || !links_->is_large() || !links_->is_parent(link)) {
         link.last_told = now();
