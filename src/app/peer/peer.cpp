@@ -7,7 +7,7 @@
 #include <boost/asio/ip/host_name.hpp>
 #include <boost/asio/signal_set.hpp>
 
-#include "app/http/api.h"
+#include "app/http/public_api.h"
 #include "app/open_files.h"
 #include "app/peer/addresses.h"
 #include "app/peer/defaults.h"
@@ -105,10 +105,15 @@ Address choose_http_address(const PeerSettings& settings, Address listen) {
 }
 
 // An address that served at the last start must not keep the network's data offline once the machine has lost it.
-bool has_lost_http_address(const PeerSettings& settings, const Membership& membership, Address http) {
-  const auto earlier = membership.options.find("http");
-  return earlier != membership.options.end() && earlier->second.values == std::vector{settings.http} &&
-         !is_this_machine(http);
+bool has_lost_address(const Membership& membership, const std::string& option, const std::string& text,
+                      Address address) {
+  const auto earlier = membership.options.find(option);
+  return earlier != membership.options.end() && earlier->second.values == std::vector{text} &&
+         !is_this_machine(address);
+}
+
+HttpServer::IfAbsent if_absent(bool is_lost) {
+  return is_lost ? HttpServer::IfAbsent::wait : HttpServer::IfAbsent::fail;
 }
 
 // Every container on a kernel sees its boot id, and no clone of a disk has it. journal/one-kernel-is-one-machine.md
@@ -130,11 +135,20 @@ Access choose_access(const PeerSettings& settings) {
 }
 
 // A store that cannot open a file takes its disk for failing, so connections must leave it some.
-HttpLimits limits_within(size_t open_files) {
+HttpLimits limits_within(size_t open_files, size_t servers) {
   constexpr size_t kFilesKeptBack = 512;
   HttpLimits limits;
-  limits.connections = std::min(limits.connections, open_files - std::min(open_files / 2, kFilesKeptBack));
+  limits.connections = std::min(limits.connections, (open_files - std::min(open_files / 2, kFilesKeptBack)) / servers);
   return limits;
+}
+
+std::vector<std::string> choose_origins(const PeerSettings& settings) {
+  if (settings.public_http.empty() && !settings.allowed_origins.empty()) {
+    throw std::runtime_error("--allow-origin needs --public-http, since other sites may use only that address");
+  }
+  std::vector<std::string> origins;
+  std::ranges::transform(settings.allowed_origins, std::back_inserter(origins), origin_of);
+  return origins;
 }
 
 void warn_of_no_right_to_found(Log& log) {
@@ -319,9 +333,17 @@ std::optional<NextRun> run_once(PeerSettings settings, bool stands_by) {
     options.dht.machine = this_machine(!options.dht.client_only);
   }
   // Whatever may still stop this start comes before the right to found is used up.
-  const bool is_http_lost = has_lost_http_address(settings, membership, http_address);
-  HttpServer server(process.io(), runtime.clock, http_address, limits_within(open_files),
-                    is_http_lost ? HttpServer::IfAbsent::wait : HttpServer::IfAbsent::fail);
+  const bool is_http_lost = has_lost_address(membership, "http", settings.http, http_address);
+  const HttpLimits limits = limits_within(open_files, settings.public_http.empty() ? 1 : 2);
+  HttpServer server(process.io(), runtime.clock, http_address, limits, if_absent(is_http_lost));
+  std::vector<std::string> origins = choose_origins(settings);
+  std::optional<HttpServer> public_server;
+  if (!settings.public_http.empty()) {
+    const Address address = resolve_address("--public-http", settings.public_http);
+    public_server.emplace(process.io(), runtime.clock, address, PublicApi::limits(limits.connections),
+                          if_absent(has_lost_address(membership, "public-http", settings.public_http, address)),
+                          "--public-http");
+  }
   membership.options = settings.kept;
   if (membership.right_to_found && !options.dht.client_only) {
     options.dht.founding_peers = use_right_to_found(membership, settings.data, runtime);
@@ -377,12 +399,17 @@ std::optional<NextRun> run_once(PeerSettings settings, bool stands_by) {
   };
   Api api({runtime, node, probes, health, images, options, !settings.no_thumbnails, end, note_leaving},
           std::move(access));
+  PublicApi public_api(api, runtime.clock, std::move(origins));
   TaskScope tasks;
   on_signal = [&] {
     must_end = true;
     runtime.clock.post([&] { tasks.spawn(stop_cleanly(&runtime, &node, end)); });
   };
   tasks.spawn(server.serve(&api));
+  if (public_server) {
+    tasks.spawn(public_server->serve(&public_api));
+    runtime.log.info("public searches at http://" + public_server->address().text());
+  }
   tasks.spawn(watch_joining(&runtime, &node, &saver));
   RefusalWatch refusal_watch(process, node, options.dht.contacts, settings.rejoin);
   runtime.log.info(fmt::format("peer at {} (UDP), web page at http://{}, token in {}, version {}",

@@ -20,6 +20,8 @@ struct PeerSettings {
   bool advertise_is_from_config_file = false;
   std::string http;
   std::vector<std::string> http_names;
+  std::string public_http;
+  std::vector<std::string> allowed_origins;
   std::string invite;
   std::filesystem::path token_file;
   std::filesystem::path publisher_key_file;

@@ -116,6 +116,12 @@ void add_place_options(CLI::App& command, PeerSettings& settings) {
       ->type_name("HOST:PORT");
   command.add_option("--http-name", settings.http_names, "A domain name that HTTP also answers to")->type_name("NAME");
   command
+      .add_option("--public-http", settings.public_http, "A second address, at which anyone may search, within limits")
+      ->type_name("HOST:PORT");
+  command
+      .add_option("--allow-origin", settings.allowed_origins, "A site whose pages may use --public-http, or * for all")
+      ->type_name("URL");
+  command
       .add_option("--join", settings.invite,
                   "The network's invite, or a file that holds it; needed while the folder is empty")
       ->type_name("INVITE")
