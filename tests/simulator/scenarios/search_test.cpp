@@ -507,11 +507,10 @@ class SearchingFromAfar : public Searching {
 
 TEST_F(SearchingFromAfar, ProbesTravelWithTheCandidates) {
   const Descriptors texture = common_texture();
-  // Too blurred to be obvious from the asker's own lists.
-  publish(vision::edited(original, 18, 0, random));
-  expect_two_rounds({.image = vision::Features{.descriptors = vision::joined(original, texture)},
-                     .options = {.max_words = 180, .min_score = 0.3}},
-                    1);
+  // Too small to be obvious, and so to be read early.
+  publish(Descriptors{original[0], original[1]});
+  expect_two_rounds(
+      {.image = vision::Features{.descriptors = vision::joined(original, texture)}, .options = {.max_words = 180}}, 1);
   EXPECT_GE(node(2).searcher().candidates_read(), 3);
 }
 
