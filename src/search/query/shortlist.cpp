@@ -14,8 +14,10 @@ constexpr size_t kMaxObvious = 4;
 // share of copies and of noise above each.
 constexpr float kLikelyVotes = 0.33F;
 constexpr float kPossibleVotes = 0.16F;
-// One with fewer may well prove unlike the query, so the possible ones are read beside it, and not a round later.
+// Chance seldom gives so many.
 constexpr float kSureVotes = 0.7F;
+// One with fewer may well prove no copy, so the possible ones are read beside it, and not a round later.
+constexpr float kPlainCopyVotes = 3;
 // Chance gives more votes in some collections and to some pictures than others. Both thresholds rise with the votes of
 // the candidate at this rank, unless those are too many for chance.
 constexpr size_t kChanceRank = 5;
@@ -105,7 +107,7 @@ Shortlist::Reach Shortlist::reach(std::span<const Candidate> candidates, std::sp
     const Standing known = standing(candidate.image);
     if (candidate.votes >= reach.likely_votes) {
       has_likely = has_likely || known == Standing::unreadable || known == Standing::convincing ||
-                   (is_awaited(known) && candidate.votes >= kSureVotes);
+                   (is_awaited(known) && candidate.votes >= kPlainCopyVotes);
     } else if (known == Standing::convincing) {
       reach.places += kPlacesPerWeakCopy;
     } else if (is_withheld(known)) {
