@@ -96,6 +96,9 @@ def run_load(network: Network, images: int, searches: float, publishes: float, s
 def run_their_share(network: Network, images: int, seconds: int) -> str:
     summary, spent = run_load(network, images, 1, 1, seconds)
     print(f"their share of the full load: searches {waits(summary, 'search')}")
+    sums = summary["peers"]["metric_sums"]
+    if "mosaic_proofs_total" in sums:
+        print(f"  {sums['mosaic_proofs_confirmed_total']:.0f} of {sums['mosaic_proofs_total']:.0f} waited for voters")
     print(f"  publishes {waits(summary, 'publish')}")
     print(f"  a peer's second: {spent}; at most {summary['peers']['most_private_mib']:.1f} MiB")
     balance = ", ".join(f"{name} {value:.1f}" for name, value in summary["peers"]["busiest_over_mean"].items())
