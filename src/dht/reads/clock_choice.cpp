@@ -83,7 +83,7 @@ std::vector<PeerInfo> ClockChoice::far_clocks() {
   far.reserve(kFarPeersConsidered);
   for (size_t drawn = 0; drawn < kMostRowsDrawn && far.size() < kFarPeersConsidered; ++drawn) {
     const PeerRow& row = peers_.rows().at(runtime_.random.below(peers_.rows().size()));
-    if (row.alive() && row.info.region != peers_.self().region) {
+    if (row.alive() && !row.is_out() && row.info.region != peers_.self().region) {
       far.push_back(row.info);
     }
   }
@@ -106,7 +106,8 @@ std::vector<PeerInfo> ClockChoice::further_clocks(ClockQuorum expected) {
     // A sample could miss a small machine that cannot be spared.
     const size_t considered = peers_.count() < kLeastPeersForTeams ? peers_.count() : kPeersConsidered;
     for (const PeerInfo& peer : by_latency(peers_.sample(considered))) {
-      if (wants_more() && expected.count(peer)) {
+      const PeerRow* row = peers_.find(peer.id);
+      if (wants_more() && row != nullptr && !row->is_out() && expected.count(peer)) {
         chosen.push_back(peer);
       }
     }

@@ -18,6 +18,9 @@ constexpr Duration kLeastWaitForClock = 30ms;
 // While reads go on, their replies may still bring the clocks.
 constexpr Duration kExtraWaitWhileReading = 300ms;
 constexpr int kQueuesInWait = 4;
+// A slow clock must leave time to confirm. With little time, confirming would be no quicker than a far clock.
+constexpr int kTimeLeftOverWait = 3;
+constexpr Duration kFarRoundTrip = 300ms;
 constexpr Duration kLeastTimeout = 700ms;
 constexpr int kPatiencesInTimeout = 4;
 
@@ -196,10 +199,10 @@ void ProofRun::wait_for_clocks(Time until) {
   // When everything is late, more questions would only make it later.
   const auto look = [this] {
     const Time now = context_.clock.now();
-    const Duration queues = std::max(context_.rpc.congestion(), context_.rpc.latest_path_excess());
+    const Time expected = std::min(clocks_due_ + (kQueuesInWait * context_.rpc.latest_path_excess()), confirm_at_);
+    const Time congested = std::min(clocks_due_, confirm_at_) + (kQueuesInWait * context_.rpc.congestion());
     const Time last_heard = heard_.empty() ? clocks_due_ : heard_.back().heard_at;
-    const Time due =
-        std::max(clocks_due_ + (kQueuesInWait * queues), verdict_ ? now : last_heard + kExtraWaitWhileReading);
+    const Time due = std::max({expected, congested, verdict_ ? now : last_heard + kExtraWaitWhileReading});
     due > now ? wait_for_clocks(due) : stop_waiting_for_clocks();
   };
   // If this peer was itself held up, the notes are waiting in its socket. The second timer lets them in first.
@@ -251,7 +254,9 @@ Task<bool> ProofRun::holds(Time deadline) {
   review();
   Timer too_late(context_.clock);
   if (unproven_ > 0 || !rechecks_.empty()) {
-    wait_for_clocks(clocks_due_);
+    const Time now = context_.clock.now();
+    confirm_at_ = now + std::max((deadline - now) / kTimeLeftOverWait, kFarRoundTrip);
+    wait_for_clocks(std::min(clocks_due_, confirm_at_));
     too_late.set(deadline, [verdict] { verdict.set(false); });
   }
   const bool is_proven = co_await verdict.future();

@@ -81,6 +81,8 @@ class ProofRun : public std::enable_shared_from_this<ProofRun> {
   size_t unproven_ = 0;
   // When the clocks that were asked for are overdue.
   Time clocks_due_;
+  // However slow they are known to be.
+  Time confirm_at_ = Time::max();
   Timer timer_;
   std::vector<transport::Rpc::Call> rechecks_;
   size_t rechecks_passed_ = 0;

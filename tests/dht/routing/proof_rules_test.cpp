@@ -219,6 +219,25 @@ TEST(ProofRules, AnAskerThatLacksClocksSoonStopsWaitingForThem) {
   EXPECT_LE(slow, 8);
 }
 
+TEST(ProofRules, AClockThatIsKnownToBeSlowLeavesTimeToConfirm) {
+  Stage stage({.peers = 14, .peers_in_a_region = 12});
+  for (Duration delay = 100ms; delay < 1500ms; delay += delay / 50) {
+    stage.world.host(12).line().set_quality({.delay = delay});
+    stage.world.host(13).line().set_quality({.delay = delay});
+    ASSERT_TRUE(stage.believes(first(kHoldersOfKeys))) << delay / 1ms;
+  }
+}
+
+TEST(ProofRules, NoSearchWaitsForTheClockOfASuspendedPeer) {
+  Stage stage({.peers = 13, .peers_on_a_machine = 4});
+  stage.network[12].directory.declare({.slow = true});
+  stage.world.run_for(5s);
+  stage.world.host(12).line().set_quality({.delay = 500ms});
+  const Time began = stage.world.now();
+  EXPECT_TRUE(stage.believes(first(kHoldersOfKeys)));
+  EXPECT_LT(stage.world.now() - began, 10ms);
+}
+
 TEST(Timekeeping, EveryNoteEnclosesTheKeepersTimeOverLongPathsAndBesideADeadKeeper) {
   Stage stage({});
   stage.world.fabric().set_links([&](Address from, Address) {
