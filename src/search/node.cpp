@@ -20,7 +20,8 @@ storage::StoreOptions for_records(storage::StoreOptions options) {
 
 struct Node::Parts {
   Parts(Runtime& runtime, const NodeOptions& options)
-      : rpc(runtime, options.secret, options.address),
+      : blocks(options.blocks),
+        rpc(runtime, options.secret, options.address, options.keyring),
         store(runtime, for_records(options.store)),
         dht(runtime, rpc, store, options.dht),
         index(runtime, rpc, dht, store, options.index),
@@ -37,7 +38,7 @@ struct Node::Parts {
         notices(runtime.clock, runtime.log, rpc, dht),
         hand_in(runtime, dht, store, restorer, traces, notices),
         publisher(runtime, dht, index, records, catalogues, options.publisher_seed),
-        searcher(runtime, dht.admission(), dht.directory(), dht.reads(), index, records) {
+        searcher(runtime, dht.admission(), dht.directory(), dht.reads(), index, records, blocks) {
     rpc.limit_upload(options.upload_bytes_per_second);
     dht.admission().limit_upload(options.upload_bytes_per_second);
     repair_marks.also_mend_while([this](dht::Key key) { return notices.is_awaited(key); });
@@ -45,6 +46,23 @@ struct Node::Parts {
     sweeping.spawn(sweep_leftovers(&runtime.clock, &dht, &store, &index));
   }
 
+  bool hides(ImageId id, const PublisherId& by) const { return blocks != nullptr && blocks->hide(id, by); }
+  // A holder that is left to choose may choose a blocked publisher's, which it has yet to erase.
+  std::vector<std::optional<PublisherId>> other_sources_of_thumbnail(const Record& record) const {
+    constexpr size_t kMostTried = 8;
+    if (blocks == nullptr || blocks->publishers.empty()) {
+      return {std::nullopt};
+    }
+    std::vector<std::optional<PublisherId>> sources;
+    for (const Listing& listing : record.listings) {
+      if (sources.size() < kMostTried && std::ranges::count(sources, listing.publisher) == 0) {
+        sources.emplace_back(listing.publisher);
+      }
+    }
+    return sources;
+  }
+
+  const Blocks* blocks;
   transport::Rpc rpc;
   storage::DiskStore store;
   dht::Dht dht;
@@ -92,8 +110,12 @@ Task<Outcome<std::string>> Node::thumbnail(ImageId id, std::optional<PublisherId
   query.publisher = publisher.value_or(parts_->publisher.id());
   query.name = std::move(name);
   Outcome<Record> record = co_await get_live(query, deadline);
-  if (record && record->thumbnail.empty() && !publisher) {
-    query.publisher.reset();
+  std::vector<std::optional<PublisherId>> others;
+  if (record && !publisher) {
+    others = parts_->other_sources_of_thumbnail(*record);
+  }
+  for (size_t i = 0; i < others.size() && record && record->thumbnail.empty(); ++i) {
+    query.publisher = others[i];
     record = co_await get_live(query, deadline);
   }
   if (!record) {
@@ -107,11 +129,16 @@ Task<Outcome<std::string>> Node::thumbnail(ImageId id, std::optional<PublisherId
 
 Task<Outcome<Record>> Node::get_live(RecordQuery query, Time deadline) {
   const ImageId id{query.key, *query.tail};
-  std::optional<Record> record = co_await records().read(std::move(query), deadline);
+  std::optional<Record> record = co_await records().read(query, deadline);
   if (!record) {
     co_return Failure{Failure::Kind::busy, "no holder of the image's record answered; try again"};
   }
-  if (!record->live()) {
+  std::erase_if(record->listings, [&](const Listing& listing) { return parts_->hides(id, listing.publisher); });
+  if (query.publisher && parts_->hides(id, *query.publisher)) {
+    record->thumbnail.clear();
+  }
+  // A blocked publisher may fill a whole page.
+  if (!record->live() && (record->next.empty() || parts_->blocks->images.contains(id))) {
     co_return Failure{Failure::Kind::not_found, "no image with the id " + id.text() + " is published"};
   }
   co_return std::move(*record);

@@ -10,6 +10,7 @@
 #include "index/index.h"
 #include "search/archive/backup_reader.h"
 #include "search/archive/restorer.h"
+#include "search/blocks.h"
 #include "search/notes/notes.h"
 #include "search/query/searcher.h"
 #include "search/records/catalogue.h"
@@ -23,6 +24,10 @@ struct RepairCounters;
 
 struct NodeOptions {
   transport::NetworkSecret secret{};
+  // If given, it takes the secret's place. It must outlive the node.
+  transport::Keyring* keyring = nullptr;
+  // What `get` and `thumbnail` leave out. Likewise.
+  const Blocks* blocks = nullptr;
   // The address that other peers know this one by.
   Address address;
   // Signs what is published and removed through this peer.

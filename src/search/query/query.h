@@ -10,6 +10,7 @@
 
 #include "dht/reads/read_proof.h"
 #include "runtime/clock.h"
+#include "search/blocks.h"
 #include "search/records/record.h"
 #include "vision/features.h"
 
@@ -37,6 +38,15 @@ struct SearchOptions {
   std::optional<Region> region;
   // Leaves out this publisher's listings, and the images that have no others.
   std::optional<PublisherId> exclude_publisher;
+  // Left out likewise. The searcher fills it in.
+  const Blocks* blocks = nullptr;
+
+  void drop_excluded_listings(Record& record) const {
+    std::erase_if(record.listings, [&](const Listing& listing) {
+      return listing.publisher == exclude_publisher ||
+             (blocks != nullptr && blocks->hide(record.id, listing.publisher));
+    });
+  }
 };
 
 struct Query {

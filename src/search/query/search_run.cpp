@@ -268,8 +268,7 @@ Standing SearchRun::take_record(dht::Key image, std::optional<Record> record) {
     }
     return Standing::removed;
   }
-  std::erase_if(record->listings,
-                [this](const Listing& listing) { return listing.publisher == options_.exclude_publisher; });
+  options_.drop_excluded_listings(*record);
   if (!record->live()) {
     return Standing::excluded;
   }

@@ -70,13 +70,14 @@ uint64_t team_of(index::Word word, const dht::RouteTable& routes) {
 }  // namespace
 
 Searcher::Searcher(Runtime& runtime, dht::Admission& admission, const dht::Directory& directory, dht::Reads& reads,
-                   index::Index& index, RecordReader& records)
+                   index::Index& index, RecordReader& records, const Blocks* blocks)
     : runtime_(runtime),
       admission_(admission),
       directory_(directory),
       reads_(reads),
       index_(index),
-      records_(records) {}
+      records_(records),
+      blocks_(blocks) {}
 
 struct Searcher::Attempt {
   const SearchOptions& options;
@@ -89,6 +90,7 @@ Task<Outcome<SearchAnswer>> Searcher::search(Query query) {
   if (std::optional<Failure> failure = check_options(query.options)) {
     co_return std::move(*failure);
   }
+  query.options.blocks = blocks_;
   const Time deadline = runtime_.clock.now() + query.options.time_limit;
   dht::Ticket ticket = co_await admission_.admit_search(deadline);
   if (!ticket) {
@@ -168,7 +170,7 @@ Task<Outcome<SearchAnswer>> Searcher::search_all(const Query* query, Attempt* at
   if (may_lack_records || !directory_.peers().owing_records().empty()) {
     ++answer->unverified;
   }
-  co_await show_all_publishers(&*answer, query->options.exclude_publisher, attempt->deadline);
+  co_await show_all_publishers(&*answer, &query->options, attempt->deadline);
   co_return answer;
 }
 
@@ -205,12 +207,12 @@ Task<Outcome<SearchAnswer>> Searcher::search_one(std::variant<vision::Features, 
   co_return answer;
 }
 
-Task<> Searcher::show_all_publishers(SearchAnswer* answer, std::optional<PublisherId> excluded, Time deadline) {
+Task<> Searcher::show_all_publishers(SearchAnswer* answer, const SearchOptions* options, Time deadline) {
   size_t pages_left = kMaxPagesOfPublishers;
   for (SearchResult& result : answer->results) {
     if (Record& record = result.record; record.has_more_publishers) {
       co_await records_.add_missing_publishers(&record, &pages_left, deadline);
-      std::erase_if(record.listings, [&](const Listing& listing) { return listing.publisher == excluded; });
+      options->drop_excluded_listings(record);
       answer->unverified += record.has_more_publishers ? 1 : 0;
     }
   }
@@ -223,6 +225,7 @@ Task<Outcome<QueryImage>> Searcher::read_stored(ImageId id, const Attempt* attem
     co_return Failure{.kind = Failure::Kind::busy,
                       .message = "no peer that holds this image answered in time; try again"};
   }
+  SearchOptions{.blocks = blocks_}.drop_excluded_listings(*record);
   if (!record->live() || record->body.codes.empty()) {
     co_return Failure{.kind = Failure::Kind::not_found, .message = fmt::format("no image has the id {}", id.text())};
   }

@@ -24,7 +24,7 @@ struct QueryImage;
 class Searcher {
  public:
   Searcher(Runtime& runtime, dht::Admission& admission, const dht::Directory& directory, dht::Reads& reads,
-           index::Index& index, RecordReader& records);
+           index::Index& index, RecordReader& records, const Blocks* blocks = nullptr);
 
   // Searches by a picture and by all its views at once. Each passes the door, and a view that fails makes the answer
   // partial. Fails with `busy` if it is refused there or if every lookup fails, `not_found` for an id that is not
@@ -44,7 +44,7 @@ class Searcher {
                                          dht::Ticket ticket);
   Task<Outcome<QueryImage>> read_stored(ImageId id, const Attempt* attempt);
   // Or else makes the answer partial.
-  Task<> show_all_publishers(SearchAnswer* answer, std::optional<PublisherId> excluded, Time deadline);
+  Task<> show_all_publishers(SearchAnswer* answer, const SearchOptions* options, Time deadline);
   Task<> erase(Leftovers leftovers);
 
   Runtime& runtime_;
@@ -53,6 +53,7 @@ class Searcher {
   dht::Reads& reads_;
   index::Index& index_;
   RecordReader& records_;
+  const Blocks* blocks_;
   uint64_t candidates_read_ = 0;
   TaskScope erasures_;
 };
