@@ -16,7 +16,19 @@ using namespace std::string_view_literals;
 
 constexpr auto kVideos = std::to_array<Signature>({{4, "ftypisom"}, {4, "ftypmp4"}, {4, "ftypqt  "}});
 
+// The first that fits counts, since some raw files would pass for a TIFF.
 constexpr auto kFormats = std::to_array<std::pair<Signature, Reader>>({
+    {{0, "II*\0\x10\0\0\0CR"sv}, read_camera_raw},
+    {{4, "ftypcrx "}, read_camera_raw},
+    {{6, "HEAPCCDR"}, read_camera_raw},
+    {{0, "FUJIFILMCCD-RAW"}, read_camera_raw},
+    {{0, "IIRO"}, read_camera_raw},
+    {{0, "IIRS\x08\0"sv}, read_camera_raw},
+    {{0, "MMOR\0"sv}, read_camera_raw},
+    {{0, "IIU\0"sv}, read_camera_raw},
+    {{0, "FOVb"}, read_camera_raw},
+    {{0, "\0MRM"sv}, read_camera_raw},
+    {{0, "8BPS"}, read_psd},
     {{0, vision::kJpegSignature}, read_jpeg},
     {{0, "\x89PNG\r\n\x1A\n"}, read_png},
     {{0, "II*\0"sv}, read_tiff},
@@ -51,8 +63,8 @@ Reader reader_of(std::string_view file) {
     return read_bmp;
   }
   throw Refused(Refused::Kind::unsupported,
-                "this is not a JPEG, PNG, TIFF, WebP, GIF, BMP, HEIC, AVIF, JPEG 2000 or JPEG XL picture; save it as "
-                "one of those");
+                "this is not a JPEG, PNG, TIFF, WebP, GIF, BMP, HEIC, AVIF, JPEG 2000, JPEG XL, PSD or raw picture; "
+                "save it as one of those");
 }
 
 void load_decoder_for(std::string_view file) {

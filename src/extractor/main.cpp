@@ -19,8 +19,8 @@ namespace {
 
 constexpr std::string_view kUsage = R"(Usage: mosaic-extract [--search] [--page N] PICTURE > FEATURES
 
-Writes the features of a JPEG, PNG, TIFF, WebP, GIF, BMP, HEIC, AVIF, JPEG 2000 or JPEG XL picture, which a peer
-accepts as application/x-mosaic-features. PICTURE may be - for standard input.
+Writes the features of a JPEG, PNG, TIFF, WebP, GIF, BMP, HEIC, AVIF, JPEG 2000, JPEG XL, PSD or raw picture,
+which a peer accepts as application/x-mosaic-features. PICTURE may be - for standard input.
 
   --search   add the views that find a picture in a collage, a negative or a deep crop, and no thumbnail
   --page N   read that page or frame, counted from 1, instead of the first that shows something

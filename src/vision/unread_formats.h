@@ -9,7 +9,6 @@ namespace mosaic::vision {
 
 // No signature lies further in.
 inline constexpr size_t kSignatureBytes = 32;
-inline constexpr std::string_view kCameraRaw = "a camera's raw file";
 
 struct FileSignature {
   size_t offset = 0;

@@ -1,4 +1,4 @@
-"""A camera's raw file is refused with its cause, and is not called damaged."""
+"""A camera's raw file is read by its preview or refused with its cause, and is not called damaged."""
 
 import json
 import struct
@@ -41,12 +41,12 @@ def raw_file(make, *, has_jpeg_directory):
 
 
 @pytest.mark.parametrize("make", ["nikon", "sony"])
-def test_a_raw_file_is_named_as_one(site, make):
+def test_a_raw_file_is_read_by_its_preview(site, make):
     peer, *_ = site.found(3)
-    assert "raw" in peer.publish(raw_file(make, has_jpeg_directory=True)).body["message"]
+    assert peer.save(raw_file(make, has_jpeg_directory=True), name="raw") == peer.save(PREVIEW, name="preview")
 
 
-def test_control_without_the_jpeg_preview(site):
+def test_one_without_a_jpeg_preview_is_named_as_a_raw_file(site):
     peer, *_ = site.found(3)
     assert "raw" in peer.publish(raw_file("nikon", has_jpeg_directory=False)).body["message"]
 

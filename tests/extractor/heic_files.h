@@ -3,18 +3,11 @@
 
 #include <libheif/heif_cxx.h>
 
+#include "extractor/formats/big_endian.h"
 #include "extractor/formats/heif_items.h"
 #include "tests/extractor/pictures.h"
 
 namespace mosaic::extractor {
-
-inline std::string big_endian(uint64_t number, int bytes) {
-  std::string text;
-  while (bytes-- > 0) {
-    text += static_cast<char>(number >> (8 * bytes));
-  }
-  return text;
-}
 
 inline std::string box(const std::string& type, const std::string& body) {
   return big_endian(body.size() + 8, 4) + type + body;
@@ -22,6 +15,14 @@ inline std::string box(const std::string& type, const std::string& body) {
 
 inline std::string full_box(const std::string& type, const std::string& body, uint32_t version_and_flags = 0) {
   return box(type, big_endian(version_and_flags, 4) + body);
+}
+
+inline std::string reference_box(const std::string& type, uint16_t from, const std::vector<uint16_t>& to) {
+  std::string body = big_endian(from, 2) + big_endian(to.size(), 2);
+  for (const uint16_t item : to) {
+    body += big_endian(item, 2);
+  }
+  return box(type, body);
 }
 
 inline std::string colour_box(int matrix, bool has_full_range) {
@@ -60,6 +61,11 @@ inline std::string heic_in_422(const vips::VImage& picture) {
 struct TiledHeic {
   static constexpr int kTileSide = 192;
 
+  struct Item {
+    std::string type;
+    std::string data;
+  };
+
   explicit TiledHeic(const vips::VImage& picture, int bits = 8)
       : TiledHeic(picture, [bits](const vips::VImage& tile) {
           return saved_as(tile, ".heic[Q=40,strip,bitdepth=" + std::to_string(bits) + "]");
@@ -85,9 +91,14 @@ struct TiledHeic {
     of_grid.insert(of_grid.begin(), full_box("ispe", big_endian(width, 4) + big_endian(height, 4)));
     of_tiles.insert(of_tiles.begin(), {box("hvcC", configuration),
                                        full_box("ispe", big_endian(kTileSide, 4) + big_endian(kTileSide, 4))});
-    std::vector items{big_endian(0, 2) + big_endian(rows - 1, 1) + big_endian(columns - 1, 1) + big_endian(width, 2) +
-                      big_endian(height, 2)};
-    items.insert(items.end(), tiles.begin(), tiles.end());
+    std::vector<Item> items{{"grid", big_endian(0, 2) + big_endian(rows - 1, 1) + big_endian(columns - 1, 1) + big_endian(width, 2) +
+                      big_endian(height, 2)}};
+    std::vector<uint16_t> parts;
+    for (const std::string& tile : tiles) {
+      items.push_back({"hvc1", tile});
+      parts.push_back(items.size());
+    }
+    items.insert(items.end(), further_items.begin(), further_items.end());
     std::string properties;
     size_t count = 0;
     const auto link_to = [&](const std::vector<std::string>& boxes) {
@@ -105,21 +116,19 @@ struct TiledHeic {
     std::string entries = big_endian(items.size(), 2);
     std::string places = big_endian(0x4400, 2) + big_endian(items.size(), 2);
     std::string links = big_endian(items.size(), 4);
-    std::string parts = big_endian(1, 2) + big_endian(tiles.size(), 2);
     for (size_t i = 0; i < items.size(); ++i) {
       const std::string number = big_endian(i + 1, 2);
       const uint32_t is_tile = i > 0 ? 1 : 0;
-      entries += full_box("infe", number + big_endian(0, 2) + (i > 0 ? "hvc1" : "grid") + '\0', 0x02000000 + is_tile);
+      entries += full_box("infe", number + big_endian(0, 2) + items[i].type + '\0', 0x02000000 + is_tile);
       places +=
-          number + big_endian(1, 4) + big_endian(head.size() + 8 + data.size(), 4) + big_endian(items[i].size(), 4);
+          number + big_endian(1, 4) + big_endian(head.size() + 8 + data.size(), 4) + big_endian(items[i].data.size(), 4);
       links += number + links_of[is_tile];
-      parts += i > 0 ? number : "";
-      data += items[i];
+      data += items[i].data;
     }
     return head + box("mdat", data) +
            full_box("meta", full_box("hdlr", big_endian(0, 4) + "pict" + std::string(13, 0)) +
                                 full_box("pitm", big_endian(1, 2)) + full_box("iloc", places) +
-                                full_box("iinf", entries) + full_box("iref", box("dimg", parts)) +
+                                full_box("iinf", entries) + full_box("iref", reference_box("dimg", 1, parts) + further_references) +
                                 box("iprp", box("ipco", properties) + full_box("ipma", links)));
   }
 
@@ -129,6 +138,9 @@ struct TiledHeic {
   int rows;
   std::string configuration;
   std::vector<std::string> tiles;
+  // They follow the tiles, and have their properties.
+  std::vector<Item> further_items;
+  std::string further_references;
 };
 
 }  // namespace mosaic::extractor

@@ -126,6 +126,8 @@ Picture read_bmp(std::string_view file, Wish wish) {
     stored = stored.extract_band(0, vips::VImage::option()->set("n", 3))
                  .bandjoin(view_of(alpha.data, alpha.cols, alpha.rows, 1))
                  .copy();
+  } else if (pixels.channels() == 4 && cv::sum(pixels)[3] == 0) {
+    stored = stored.extract_band(0, vips::VImage::option()->set("n", 3)).copy();
   }
   set_profile(stored, parts.profile);
   return to_picture(stored, shape_of(stored), wish.pixels);

@@ -4,11 +4,7 @@
 #include <cstdint>
 #include <string_view>
 
-#include "vision/unread_formats.h"
-
 namespace mosaic::extractor {
-
-using vision::kCameraRaw;
 
 // Of a directory's photometric interpretation.
 bool is_sensor_data(uint32_t photometric);

@@ -16,6 +16,7 @@ using Reader = Picture (*)(std::string_view file, Wish wish);
 void add_bmp_loader();
 
 Picture read_bmp(std::string_view file, Wish wish);
+Picture read_camera_raw(std::string_view file, Wish wish);
 Picture read_gif(std::string_view file, Wish wish);
 // HEIC and AVIF.
 Picture read_heif(std::string_view file, Wish wish);
@@ -23,6 +24,7 @@ Picture read_jpeg(std::string_view file, Wish wish);
 Picture read_jpeg_2000(std::string_view file, Wish wish);
 Picture read_jpeg_xl(std::string_view file, Wish wish);
 Picture read_png(std::string_view file, Wish wish);
+Picture read_psd(std::string_view file, Wish wish);
 Picture read_tiff(std::string_view file, Wish wish);
 Picture read_webp(std::string_view file, Wish wish);
 

@@ -6,43 +6,10 @@
 #include <ranges>
 #include <set>
 
-#include "runtime/bytes.h"
+#include "extractor/formats/heif_boxes.h"
 
 namespace mosaic::extractor {
 namespace {
-
-uint64_t read_number(ByteReader& reader, size_t bytes) {
-  uint64_t number = 0;
-  for (const char byte : reader.take(bytes)) {
-    number = (number << 8) | static_cast<uint8_t>(byte);
-  }
-  return number;
-}
-
-// Passes over the flags too.
-uint64_t read_version(ByteReader& box) { return read_number(box, 4) >> 24; }
-
-struct Box {
-  std::string_view type;
-  ByteReader body;
-};
-
-Box next_box(ByteReader& boxes) {
-  const uint64_t size = read_number(boxes, 4);
-  const std::string_view type = boxes.take(4);
-  return {type, ByteReader(
-                    boxes.take(size == 0 ? boxes.rest().size() : (size == 1 ? read_number(boxes, 8) - 16 : size - 8)))};
-}
-
-// The body of the next box of that type. If there is none, it is empty and `boxes` is done.
-ByteReader next_box(ByteReader& boxes, std::string_view wanted) {
-  while (!boxes.done()) {
-    if (const Box box = next_box(boxes); box.type == wanted) {
-      return box.body;
-    }
-  }
-  return ByteReader({});
-}
 
 // All by the number of the item.
 struct Items {
@@ -59,22 +26,14 @@ struct Items {
 };
 
 Items read_items(ByteReader meta) {
-  ByteReader entries = next_box(meta, "iinf");
-  entries.take(read_version(entries) == 0 ? 2 : 4);
   Items items;
-  while (!entries.done()) {
-    ByteReader entry = next_box(entries, "infe");
-    const uint64_t head = read_number(entry, 4);
-    const uint64_t item = read_number(entry, (head >> 24) < 3 ? 2 : 4);
-    entry.take(2);
-    const std::string_view type = entry.take(4);
+  for (const auto& [item, type, is_hidden] : entries_in(meta)) {
     if (type == "hvc1" || type == "av01") {
       items.coded[item].codec = type == "hvc1" ? CodedItem::Codec::hevc : CodedItem::Codec::av1;
     }
     if (type == "grid") {
       items.grids[item];
     }
-    const bool is_hidden = (head & 1) != 0;
     if (!is_hidden && (items.coded.contains(item) || type == "grid" || type == "iden" || type == "iovl")) {
       items.visible_pictures.insert(item);
     }
@@ -115,45 +74,23 @@ void add_pieces(ByteReader meta, std::string_view file, Items& items) {
 }
 
 void add_properties(ByteReader meta, Items& items) {
-  ByteReader boxes = next_box(meta, "iprp");
-  std::vector<Box> properties;
-  for (ByteReader all = next_box(boxes, "ipco"); !all.done();) {
-    properties.push_back(next_box(all));
-  }
-  ByteReader links = next_box(boxes, "ipma");
-  const uint64_t head = read_number(links, 4);
-  const bool is_wide = (head & 1) != 0;
-  for (uint64_t left = read_number(links, 4); left > 0 && links.ok(); --left) {
-    const uint64_t number = read_number(links, (head >> 24) == 0 ? 2 : 4);
-    const auto item = items.coded.find(number);
-    for (uint64_t count = read_number(links, 1); count > 0; --count) {
-      const size_t index = (is_wide ? read_number(links, 2) & 0x7FFF : read_number(links, 1) & 0x7F) - 1;
-      if (index >= properties.size()) {
-        continue;
-      }
-      items.properties[number].push_back(properties[index]);
-      if (item != items.coded.end() && properties[index].type == "hvcC") {
-        item->second.configuration = properties[index].body.rest();
-      }
+  for (const PropertyLink& link : links_in(meta)) {
+    items.properties[link.item].push_back(link.property);
+    if (const auto item = items.coded.find(link.item); item != items.coded.end() && link.property.type == "hvcC") {
+      item->second.configuration = link.property.body.rest();
     }
   }
 }
 
 void add_references(ByteReader meta, Items& items) {
-  ByteReader rest = meta;
-  ByteReader references = next_box(rest, "iref");
-  const size_t item_bytes = read_version(references) == 0 ? 2 : 4;
-  while (!references.done()) {
-    auto [type, reference] = next_box(references);
-    const uint64_t from = read_number(reference, item_bytes);
+  for (const auto& [type, from, to] : references_in(meta).all) {
     if (type == "thmb" || type == "auxl") {
       items.visible_pictures.erase(from);
     }
-    for (reference.take(2); type == "dimg" && !reference.done();) {
-      items.parts[from].push_back(read_number(reference, item_bytes));
-    }
-    while (type == "auxl" && !reference.done()) {
-      items.with_companions.insert(read_number(reference, item_bytes));
+    if (type == "dimg") {
+      items.parts[from].insert(items.parts[from].end(), to.begin(), to.end());
+    } else if (type == "auxl") {
+      items.with_companions.insert(to.begin(), to.end());
     }
   }
   ByteReader primary = next_box(meta, "pitm");
@@ -161,9 +98,7 @@ void add_references(ByteReader meta, Items& items) {
 }
 
 Items items_of(std::string_view file) {
-  ByteReader boxes(file);
-  ByteReader meta = next_box(boxes, "meta");
-  read_version(meta);
+  const ByteReader meta = meta_of(file);
   Items items = read_items(meta);
   add_pieces(meta, file, items);
   add_properties(meta, items);

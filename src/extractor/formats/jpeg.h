@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -18,7 +19,7 @@ struct JpegHeader {
 // Is given the pixels of a JPEG that is neither grey nor RGB, at a size that suits the wish.
 using RareJpegReader = Picture (*)(const cv::Mat& pixels, const JpegHeader& header, Wish wish);
 
-// Throws Refused.
-Picture read_jpeg_with(RareJpegReader read_rare, std::string_view file, Wish wish);
+// Throws Refused. An `orientation` is used in place of the JPEG's own.
+Picture read_jpeg_with(RareJpegReader read_rare, std::string_view file, Wish wish, std::optional<int> orientation = {});
 
 }  // namespace mosaic::extractor
