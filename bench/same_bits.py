@@ -2,8 +2,8 @@
 
 PYTHONPATH=scripts python3 bench/same_bits.py NEW/mosaic-extract OLD/mosaic-extract [--pictures FOLDER...]
 By default the pictures are cut from the wallpapers that `make demo` installs, in random shapes, formats and
-orientations. Each is read for publishing and for searching, and so are damaged copies of it. A refusal must have the
-same words. Both builds must have one features version.
+orientations. Each is read for publishing and for searching, and so are damaged copies of it. A refusal must be of the
+same kind, and other words are printed. Both builds must have one features version.
 """
 
 import argparse
@@ -124,7 +124,8 @@ def compare(options: argparse.Namespace, files: list[Path]) -> Counter[str]:
                 if ours == theirs:
                     counts["the same features" if ours[1].startswith(b"\0") else "the same refusal"] += 1
                     continue
-                counts["different"] += 1
+                is_reworded = ours[0] == theirs[0] == 0 and ours[1][0] == theirs[1][0] != 0
+                counts["a refusal in other words" if is_reworded else "different"] += 1
                 options.keep.mkdir(parents=True, exist_ok=True)
                 kept = options.keep / f"{label}-{file.name}"
                 kept.write_bytes(picture)

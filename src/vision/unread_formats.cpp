@@ -16,9 +16,9 @@ constexpr auto kSignatures = std::to_array<std::pair<FileSignature, std::string_
 });
 
 constexpr auto kEndings = std::to_array<std::string_view>(
-    {".afphoto", ".ai",  ".dcm", ".dds", ".djvu",
-     ".dpx",     ".eps", ".exr",  ".fits", ".hdr", ".jxr", ".kra", ".ora",  ".pbm", ".pcd", ".pct",
-     ".pcx", ".pdf",     ".pgm", ".pict", ".pnm", ".ppm",  ".qoi", ".raw", ".sid", ".svg", ".tga", ".xcf"});
+    {".afphoto", ".ai",  ".dcm", ".dds", ".djvu", ".dpx", ".eps", ".exr", ".fits", ".hdr",
+     ".jxr",     ".kra", ".ora", ".pbm", ".pcd",  ".pct", ".pcx", ".pdf", ".pgm",  ".pict",
+     ".pnm",     ".ppm", ".qoi", ".raw", ".sid",  ".svg", ".tga", ".xcf"});
 
 }  // namespace
 

@@ -91,8 +91,8 @@ struct TiledHeic {
     of_grid.insert(of_grid.begin(), full_box("ispe", big_endian(width, 4) + big_endian(height, 4)));
     of_tiles.insert(of_tiles.begin(), {box("hvcC", configuration),
                                        full_box("ispe", big_endian(kTileSide, 4) + big_endian(kTileSide, 4))});
-    std::vector<Item> items{{"grid", big_endian(0, 2) + big_endian(rows - 1, 1) + big_endian(columns - 1, 1) + big_endian(width, 2) +
-                      big_endian(height, 2)}};
+    std::vector<Item> items{{"grid", big_endian(0, 2) + big_endian(rows - 1, 1) + big_endian(columns - 1, 1) +
+                                         big_endian(width, 2) + big_endian(height, 2)}};
     std::vector<uint16_t> parts;
     for (const std::string& tile : tiles) {
       items.push_back({"hvc1", tile});
@@ -120,15 +120,16 @@ struct TiledHeic {
       const std::string number = big_endian(i + 1, 2);
       const uint32_t is_tile = i > 0 ? 1 : 0;
       entries += full_box("infe", number + big_endian(0, 2) + items[i].type + '\0', 0x02000000 + is_tile);
-      places +=
-          number + big_endian(1, 4) + big_endian(head.size() + 8 + data.size(), 4) + big_endian(items[i].data.size(), 4);
+      places += number + big_endian(1, 4) + big_endian(head.size() + 8 + data.size(), 4) +
+                big_endian(items[i].data.size(), 4);
       links += number + links_of[is_tile];
       data += items[i].data;
     }
     return head + box("mdat", data) +
            full_box("meta", full_box("hdlr", big_endian(0, 4) + "pict" + std::string(13, 0)) +
                                 full_box("pitm", big_endian(1, 2)) + full_box("iloc", places) +
-                                full_box("iinf", entries) + full_box("iref", reference_box("dimg", 1, parts) + further_references) +
+                                full_box("iinf", entries) +
+                                full_box("iref", reference_box("dimg", 1, parts) + further_references) +
                                 box("iprp", box("ipco", properties) + full_box("ipma", links)));
   }
 

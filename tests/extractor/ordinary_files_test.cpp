@@ -64,7 +64,9 @@ std::string jpeg_of(const VImage& picture, int orientation) {
 
 // The header and the one directory of a TIFF with a sensor's data.
 std::string raw_head(int orientation) {
-  const auto entry = [](int tag, uint32_t value) { return big_endian(tag, 2) + "\0\3\0\0\0\1"s + big_endian(value << 16, 4); };
+  const auto entry = [](int tag, uint32_t value) {
+    return big_endian(tag, 2) + "\0\3\0\0\0\1"s + big_endian(value << 16, 4);
+  };
   return "MM\0*\0\0\0\x08\0\2"s + entry(262, 32803) + entry(274, orientation) + big_endian(0, 4);
 }
 

@@ -25,7 +25,10 @@ namespace fs = std::filesystem;
 // Over the size of the most descriptors as floats.
 constexpr size_t kMaxDescriptorFileBytes = size_t{2} << 20;
 constexpr auto kImageEndings = std::to_array<std::string_view>(
-    {".3fr", ".arw", ".avif", ".bmp", ".bvecs", ".cr2", ".cr3", ".crw", ".dcr", ".dng", ".erf", ".fff", ".fvecs", ".gif", ".heic", ".heif", ".hif", ".iiq", ".j2k", ".jfif", ".jp2", ".jpeg", ".jpg", ".jpx", ".jxl", ".kdc", ".mef", ".mos", ".mrw", ".nef", ".npy", ".nrw", ".orf", ".pef", ".png", ".psb", ".psd", ".raf", ".rw2", ".rwl", ".sr2", ".srf", ".srw", ".tif", ".tiff", ".webp", ".x3f"});
+    {".3fr",   ".arw", ".avif", ".bmp",  ".bvecs", ".cr2", ".cr3", ".crw",  ".dcr",  ".dng",  ".erf", ".fff",
+     ".fvecs", ".gif", ".heic", ".heif", ".hif",   ".iiq", ".j2k", ".jfif", ".jp2",  ".jpeg", ".jpg", ".jpx",
+     ".jxl",   ".kdc", ".mef",  ".mos",  ".mrw",   ".nef", ".npy", ".nrw",  ".orf",  ".pef",  ".png", ".psb",
+     ".psd",   ".raf", ".rw2",  ".rwl",  ".sr2",   ".srf", ".srw", ".tif",  ".tiff", ".webp", ".x3f"});
 // JPEG 2000 is often coded to a fixed length, and a TIFF may not be compressed.
 constexpr auto kEndingsWithoutChecksum = std::to_array<std::string_view>(
     {".avif", ".gif", ".heic", ".heif", ".hif", ".jfif", ".jpe", ".jpeg", ".jpg", ".jxl", ".webp"});
