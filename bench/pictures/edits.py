@@ -172,12 +172,16 @@ def rescan(picture: Picture, rng: Generator) -> Picture:
     return jpeg(np.clip(scan + rng.normal(0, 4, scan.shape), 0, 255).astype(np.uint8), 75)
 
 
-def through_lens(picture: Picture, rng: Generator) -> Picture:
-    """Rescanned through a lens that moves the corners in or out by up to 2% of their distance from the middle."""
+def bent(picture: Picture, amount: float) -> Picture:
+    """By a lens that moves the corners in by about that share of their distance from the middle."""
     height, width = picture.shape[:2]
     radius = np.hypot(width, height) / 2
     camera = np.array([[radius, 0, width / 2], [0, radius, height / 2], [0, 0, 1]])
-    return rescan(cv2.undistort(picture, camera, np.array([rng.uniform(-0.02, 0.02), 0, 0, 0])), rng)
+    return np.asarray(cv2.undistort(picture, camera, np.array([amount, 0, 0, 0])))
+
+
+def through_lens(picture: Picture, rng: Generator) -> Picture:
+    return rescan(bent(picture, rng.uniform(-0.02, 0.02)), rng)
 
 
 def from_the_side(picture: Picture, degrees: float) -> Picture:
@@ -187,6 +191,43 @@ def from_the_side(picture: Picture, degrees: float) -> Picture:
     centring = np.array([[1, 0, -width / 2], [0, 1, -height / 2], [0, 0, 1]])
     matrix = np.linalg.inv(centring) @ [[cosine, 0, 0], [0, 1, 0], [sine / distance, 0, 1]] @ centring
     return np.asarray(cv2.warpPerspective(picture, matrix, (width, height), borderMode=cv2.BORDER_REPLICATE))
+
+
+def in_gallery(picture: Picture, rng: Generator) -> Picture:
+    """Harder than `on_wall`, as real photographs are: a wide lens, glare, dim light, and some oval frames."""
+    picture = scaled(picture, 520 / max(picture.shape))
+    across, down = np.meshgrid(*(np.linspace(-1, 1, side) for side in picture.shape[1::-1]))
+    glare = np.exp(-((across - rng.uniform(-1, 1)) ** 2 + (down - rng.uniform(-1, 0.5)) ** 2) / rng.uniform(0.1, 0.8))
+    light = rng.uniform(0.3, 1) * (picture / 255) ** rng.uniform(0.8, 1.6) + rng.uniform(0, 0.5) * glare[..., None]
+    canvas = (255 * light.clip(0, 1)).astype(np.uint8)
+    if rng.random() < 0.2:
+        corners = np.hypot(across, down) > rng.uniform(1, 1.2)
+        canvas[corners] = cv2.resize(frame(canvas[:1, :1], rng, 400), across.shape[::-1])[corners]
+    framed = frame(canvas, rng, rng.uniform(0.02, 0.12))
+    wall = cv2.copyMakeBorder(framed, *rng.integers(15, 110, 4), cv2.BORDER_CONSTANT, value=(170, 185, 195))
+    seen = bent(tilt(from_the_side(wall, rng.normal(0, 18)), 0.04, rng), 0.3 * rng.random() ** 3)
+    photograph = cv2.GaussianBlur(seen, (0, 0), rng.uniform(0.7, 2.5)) + rng.normal(0, 3, seen.shape)
+    return jpeg(np.clip(photograph, 0, 255).astype(np.uint8), 60)
+
+
+def squeezed(picture: Picture, factor: float) -> Picture:
+    return np.asarray(cv2.resize(picture, None, fx=factor, fy=1, interpolation=cv2.INTER_AREA))
+
+
+def stereo_card(picture: Picture, rng: Generator) -> Picture:
+    """The picture on a mount, beside itself as the other eye sees it."""
+    height, width = picture.shape[:2]
+    rows, columns = np.mgrid[:height, :width].astype(np.float32)
+    depth = cv2.resize(rng.random((4, 4), np.float32), (width, height), interpolation=cv2.INTER_CUBIC) + rows / height
+    other = cv2.remap(picture, columns + 0.02 * width * depth, rows, cv2.INTER_LINEAR, borderMode=cv2.BORDER_REFLECT)
+    views = [cv2.copyMakeBorder(view, 40, 40, 15, 15, 0, value=(130, 190, 214)) for view in (picture, other)]
+    return np.hstack(views[:: rng.choice([-1, 1])])
+
+
+def colour_negative(picture: Picture, rng: Generator) -> Picture:
+    """As a camera sees a film on a light table: flat, and through the orange mask."""
+    mask = rng.uniform([0.3, 0.52, 0.8], [0.55, 0.7, 1])
+    return np.asarray(255 * mask * (1 + picture / 40) ** -rng.uniform(0.35, 0.65), np.uint8)
 
 
 # What many unrelated pictures may have in common.

@@ -68,6 +68,10 @@ class HardMaker(Maker):
             "negative": 255 - edits.EDITS["easy"](picture, rng),
             "grey_negative": 255 - grey(edits.rescan(picture, rng)),
             **{f"crop_to_1_in_{parts}": edits.crop(picture, 1 / parts, rng) for parts in (9, 16, 25)},
+            "colour_negative": edits.rescan(edits.colour_negative(picture, rng), rng),
+            "squeezed": edits.jpeg(edits.squeezed(picture, 0.5), 75),
+            "squeezed_crop": edits.squeezed(edits.EDITS["easy"](picture, rng), 0.5),
+            "card_of_one_view": edits.rescan(edits.stereo_card(picture, rng), rng),
         }
         searches = [
             Search(kind, self.save(f"queries/{kind}-{photo.stem}.jpg", query), [original])
@@ -76,6 +80,15 @@ class HardMaker(Maker):
         box = np.array([left, top, width, height]) / np.tile(sixteen.shape[1::-1], 2)
         region = ",".join(f"{part:.4f}" for part in box)
         return [*searches, Search("region_of_16", searches[1].query, [original], region=region)]
+
+    def stereo(self, photo: Path) -> list[Search]:
+        picture, rng = cv2.imread(str(photo)), self.rng(photo)
+        card = edits.stereo_card(picture, rng)
+        published = self.save(f"published/card-{photo.stem}.jpg", card)
+        return [
+            Search(kind, self.save(f"queries/{kind}-{photo.stem}.jpg", edits.rescan(query, rng)), [published])
+            for kind, query in (("one_view_of_card", picture), ("whole_card", card))
+        ]
 
     def little_detail(self, photo: Path) -> list[Search]:
         searches = []
@@ -99,6 +112,7 @@ def main() -> None:
     with Pool(args.jobs, cv2.setNumThreads, (1,)) as pool:
         groups = pool.map(maker.hard, islice(photos, args.edited))
         groups += pool.map(maker.little_detail, islice(photos, args.edited))
+        groups += pool.map(maker.stereo, islice(photos, args.edited))
     groups += map(maker.unpublished, maker.fillers)
     for photo in islice(photos, args.others):
         maker.link("published", photo)

@@ -14,7 +14,8 @@ PIXELS = bytes(range(256)) * 48
 
 def raw_file(make, *, has_jpeg_directory):
     """Laid out as Nikon's NEF and Sony's ARW are: the directory of the JPEG preview states no width or height."""
-    file = bytearray(b"II*\0\0\0\0\0" + PIXELS + PREVIEW + b"\0" * (len(PREVIEW) % 2))
+    preview = PREVIEW if has_jpeg_directory else bytes(len(PREVIEW))
+    file = bytearray(b"II*\0\0\0\0\0" + PIXELS + preview + b"\0" * (len(PREVIEW) % 2))
 
     def add(data):
         file.extend(data)
