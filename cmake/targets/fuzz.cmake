@@ -13,3 +13,4 @@ endfunction()
 
 mosaic_fuzzer(inputs mosaic_app)
 mosaic_fuzzer(jpeg_scan mosaic_extractor)
+mosaic_fuzzer(picture_containers mosaic_extractor)
