@@ -2,8 +2,8 @@
 
 PYTHONPATH=scripts python3 bench/same_bits.py NEW/mosaic-extract OLD/mosaic-extract [--pictures FOLDER...]
 By default the pictures are cut from the wallpapers that `make demo` installs, in random shapes, formats and
-orientations. Each is read for publishing and for searching, and so are damaged copies of it. A refusal must be of the
-same kind, and other words are printed. Both builds must have one features version.
+orientations. Each is read for publishing and for searching, and so are damaged copies of it. Every change is printed,
+and it fails on changed features or a new crash. Both builds must have one features version.
 """
 
 import argparse
@@ -111,7 +111,7 @@ def readings(file: Path, options: argparse.Namespace) -> Iterator[tuple[str, byt
     yield "searched", picture, EXHAUSTIVE if chance.random() < 0.03 else SEARCH, WHOLE
     if chance.random() < 0.1:
         yield "region", picture, SEARCH, tuple(chance.uniform(0.1, 0.5) for _ in range(4))
-    for number in range(options.damaged):
+    for number in range(options.damaged if picture else 0):
         yield f"damaged-{number}", damaged(picture, chance), chance.choice([IDENTITY, SEARCH]), WHOLE
 
 
@@ -124,13 +124,18 @@ def compare(options: argparse.Namespace, files: list[Path]) -> Counter[str]:
                 if ours == theirs:
                     counts["the same features" if ours[1].startswith(b"\0") else "the same refusal"] += 1
                     continue
-                is_reworded = ours[0] == theirs[0] == 0 and ours[1][0] == theirs[1][0] != 0
-                counts["a refusal in other words" if is_reworded else "different"] += 1
+                counts[kind_of_change(ours, theirs)] += 1
                 options.keep.mkdir(parents=True, exist_ok=True)
                 kept = options.keep / f"{label}-{file.name}"
                 kept.write_bytes(picture)
                 print(f"{kept}: {summary(*ours)}, and before: {summary(*theirs)}", flush=True)
     return counts
+
+
+def kind_of_change(ours: tuple[int, bytes], theirs: tuple[int, bytes]) -> str:
+    if ours[0] != 0 or theirs[1].startswith(b"\0"):
+        return "different"
+    return "no longer refused" if ours[1].startswith(b"\0") else "refused in other words"
 
 
 def summary(status: int, answer: bytes) -> str:

@@ -1,4 +1,4 @@
-"""Hangs the published pictures of other sets in a drawn gallery, and searches for them among their rivals."""
+"""Hangs the published pictures of other sets in a drawn gallery, or squeezes them. They keep their rivals."""
 
 from dataclasses import replace
 from multiprocessing import Pool
@@ -12,15 +12,17 @@ from make_set import Maker, Search, read_searches, set_parser, write_searches
 class HungMaker(Maker):
     def hung(self, folder: Path, search: Search, count: int) -> list[Search]:
         file = folder / search.query
-        rng = self.rng(file)
+        picture, rng = cv2.imread(str(file)), self.rng(file)
+        queries = [("hung", edits.in_gallery(picture, rng)) for _ in range(count)]
+        queries.append(("squeezed", edits.squeezed(edits.rescan(picture, rng), rng.uniform(0.48, 0.62))))
         return [
             Search(
-                f"hung_{search.kind}",
-                self.save(f"queries/{number}-{file.name}", edits.in_gallery(cv2.imread(str(file)), rng)),
+                f"{way}_{search.kind}",
+                self.save(f"queries/{number}-{file.name}", query),
                 [str(file)],
                 rivals=[str(folder / rival) for rival in search.rivals],
             )
-            for number in range(count)
+            for number, (way, query) in enumerate(queries)
         ]
 
 
