@@ -1,6 +1,6 @@
-"""How long a search by a picture file takes, and how fast a folder is published, with two builds in turn.
+"""How long a search by a picture file takes, and how fast a folder is published, with one build or two in turn.
 
-PYTHONPATH=scripts:python python3 bench/picture_wait.py NEW/mosaic OLD/mosaic [--pictures FOLDER...]
+PYTHONPATH=scripts:python python3 bench/picture_wait.py NEW/mosaic [OLD/mosaic] [--pictures FOLDER...]
 Each folder is one kind of picture. By default the kinds are cut from the wallpapers that `make demo` installs.
 Both networks must give each file one id, and each search must find it first. `taskset` chooses the cores.
 """
@@ -144,19 +144,19 @@ def in_turn(
     builds: list[Build], ids: dict[Path, str], ask: Callable[[Build, Path, str], float], turn: int, pause_s: float
 ) -> list[float]:
     """Each build's mean wait over the files."""
-    waits: list[list[float]] = [[], []]
+    waits: list[list[float]] = [[] for _ in builds]
     for number, (file, image) in enumerate(ids.items()):
         time.sleep(pause_s)
-        for side in (0, 1) if (turn + number) % 2 else (1, 0):
+        for side in range(len(builds))[:: 1 if (turn + number) % 2 else -1]:
             time.sleep(REST_S)
             waits[side].append(ask(builds[side], file, image))
     return [statistics.mean(side) for side in waits]
 
 
 def report(label: str, rounds: list[list[float]], unit: str) -> None:
-    new, old = (statistics.median(side) for side in zip(*rounds, strict=True))
-    ratios = ", ".join(f"{ours / theirs:.2f}" for ours, theirs in rounds)
-    print(f"{label}: {new:.1f} {unit} against {old:.1f}; each round's ratio: {ratios}", flush=True)
+    medians = " against ".join(f"{statistics.median(side):.1f}" for side in zip(*rounds, strict=True))
+    ratios = ", ".join(f"{ours / theirs:.2f}" for ours, *others in rounds for theirs in others)
+    print(f"{label}: {medians} {unit}" + (ratios and f"; each round's ratio: {ratios}"), flush=True)
 
 
 def time_searches(programs: list[Path], folder: Path, options: argparse.Namespace) -> None:
@@ -164,8 +164,8 @@ def time_searches(programs: list[Path], folder: Path, options: argparse.Namespac
         builds = [stack.enter_context(running(program)) for program in programs]
         ids = {}
         for file in sorted(folder.iterdir()):
-            ours, theirs = (build.publish(file) for build in builds)
-            require(ours == theirs, f"{file} has the id {ours}, and {theirs} in the old build")
+            ours, *theirs = (build.publish(file) for build in builds)
+            require(set(theirs) <= {ours}, f"{file} has the id {ours}, and {theirs} in the old build")
             if ours:
                 ids[file] = ours
         ways: dict[str, Callable[[Build, Path, str], float]] = {
@@ -191,7 +191,7 @@ def time_publishing(programs: list[Path], folder: Path, rounds: int) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("programs", type=Path, nargs=2, help="the new `mosaic` and the old one")
+    parser.add_argument("programs", type=Path, nargs="+", help="the new `mosaic` and the old one")
     parser.add_argument("--pictures", type=Path, nargs="+")
     parser.add_argument("--ways", nargs="+", choices=WAYS, default=["http", "pause", "command"])
     parser.add_argument("--rounds", type=int, default=3)
