@@ -64,7 +64,8 @@ struct WriteOptions {
   // However wide the write is, it waits only briefly to share a sync.
   bool urgent = false;
   // It may wait about a second to travel through hubs with other peers' writes, which saves most of its messages.
-  // REQUIRES: a deadline, no other option but `crowded`, and guards that judge each entry by itself.
+  // A hub may go on trying for some seconds after it has ceased to be wanted.
+  // REQUIRES: neither `only_in_epoch` nor `past_guards`, and guards that judge each entry by itself.
   bool through_hubs = false;
   // For entries that the first holder has already accepted or made. They too travel as one message, within that limit.
   bool past_guards = false;

@@ -90,9 +90,10 @@ void Caller::finish(uint32_t id, std::optional<Reply> reply) {
 Duration Caller::first_patience(const Call& call) const {
   // A request of several bursts gets receipts, and the loss of one of those should be noticed quickly.
   const Duration hold = call.request.bursts_sent() <= 1 ? call.options.expected_hold : 0s;
-  return channel_.routes().patience(call.to.address) +
-         std::min(2 * meter_.congestion(), call.options.timeout / kLeastTries) +
-         kHandlingTime[index_of(call.method.priority)] + hold;
+  const Duration usual =
+      channel_.routes().patience(call.to.address) + kHandlingTime[index_of(call.method.priority)] + hold;
+  const Duration for_queues = std::max(2 * meter_.congestion(), meter_.pressure().stretched(usual) - usual);
+  return usual + std::min(for_queues, call.options.timeout / kLeastTries);
 }
 
 Frame Caller::frame_for(const Call& call, FrameKind kind) const {
@@ -137,6 +138,13 @@ void Caller::on_silence(Call& call) {
     return;
   }
   if (!call.request.has_due()) {
+    // The queues may have grown since the wait began.
+    if (const Duration due = first_patience(call);
+        meter_.pressure().on_publishes() > 0 && due > call.patience * 5 / 4) {
+      call.timer.set(std::min(call.deadline, now + due - std::exchange(call.patience, due)),
+                     [this, &call] { on_silence(call); });
+      return;
+    }
     call.patience = std::min(call.patience * 2, call.options.timeout);
     const bool is_long_shot = call.is_kept_waiting || channel_.routes().is_silent(call.to.address);
     if (!retries_.spend(is_long_shot ? RetryAccount::Odds::poor : RetryAccount::Odds::good)) {
@@ -157,14 +165,13 @@ void Caller::on_silence(Call& call) {
 }
 
 void Caller::note_progress(Call& call, bool was_only_late) {
-  if (!std::exchange(call.awaits_rescue, false)) {
-    return;
+  const bool was_resent = std::exchange(call.awaits_rescue, false);
+  if (call.options.resend) {
+    meter_.add_delivery(was_resent && !was_only_late);
   }
-  if (!meter_.is_congested()) {
-    retries_.note_rescue();
-  } else if (was_only_late && meter_.may_be_a_longer_path()) {
-    // An empty account is how an overflowing queue is told from a longer path, so only losses may empty it.
-    retries_.earn(1);
+  if (was_resent && !meter_.is_congested()) {
+    // Lateness must never earn more resends than it has cost.
+    was_only_late ? retries_.earn(1) : retries_.note_rescue();
   }
 }
 

@@ -11,9 +11,6 @@ namespace {
 constexpr Duration kWarningInterval = 60s;
 
 bool well_formed(const Frame& frame, std::string_view payload) {
-  if (index_of(frame.priority) >= kPriorities) {
-    return false;
-  }
   switch (frame.kind) {
     case FrameKind::request:
     case FrameKind::reply:
@@ -116,6 +113,7 @@ void Channel::add_to_batch(Incarnation to, uint64_t sequence, Frame frame, std::
   frame.lineage = lineage_digest();
   frame.unconfirmed = lineage_ != nullptr && !lineage_->is_confirmed() ? 1 : 0;
   frame.queue = queue_code(meter_.report() + upload_limit_.backlog(Priority::search));
+  frame.pressure = code_of(meter_.pressure().pace().level());
   const size_t start = batch_.size();
   const Envelope envelope{.sender = self_.incarnation, .receiver = to, .sequence = sequence};
   if (keyring_ != nullptr) {
@@ -158,6 +156,7 @@ void Channel::receive(Address source, std::string_view datagram) {
   if (is_from_guest) {
     frame.levels.open = 0;
     frame.queue = 0;
+    frame.pressure = 0;
   }
   if (frame.host == 0 || is_from_guest) {
     frame.host = source.host;

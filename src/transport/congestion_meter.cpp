@@ -1,12 +1,19 @@
 #include "transport/congestion_meter.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace mosaic::transport {
 namespace {
 
+// A period goes on until it has enough waits for a mean, within these bounds.
 constexpr Duration kPeriod = 50ms;
+constexpr Duration kLongestPeriod = 150ms;
+constexpr int64_t kWaitsInAPeriod = 8;
+// Waits of less than a period count in full only if they come this often. At an idler peer they are more likely another
+// program's doing, and refusing requests would not end them.
+constexpr Duration kGapOfABusyPeer = 10ms;
 // Fewer in a row may each have met a stall.
 constexpr int64_t kWaitsOfAQueue = 4;
 // A sample counts until the next heartbeat is due.
@@ -14,18 +21,20 @@ constexpr Duration kMemory = 1200ms;
 // Peers that have fallen quiet count as content, or the last few that speak would be a majority.
 constexpr Duration kQuietPeersCount = 30s;
 // A queue changes from one round trip to the next, if they are this far apart, and a path that has become longer does
-// not. A steady excess counts only beyond what a change of route may add, or while more is lost than can be paid for.
+// not. A steady excess counts only beyond what a change of route may add, or while much is lost too.
 constexpr Duration kTripGap = 200ms;
 constexpr int kQueueForEachChange = 4;
 constexpr Duration kDetour = 250ms;
 constexpr Duration kCreepTime = 30s;
+constexpr double kLossOfAFullQueue = 0.2;
+constexpr double kDeliveriesRemembered = 32;
 // A search needs every range, so it is the busier peers that count: a fifth of them, and enough more that a sample
 // seldom has as many by chance where only one machine of twelve is slow. A majority is always enough.
 constexpr size_t kReportsForEachBusy = 5;
 constexpr size_t kBusyByChance = 4;
 // Fewer count as far as most others queue too. Then they are the hot spots of an overload, and not just slow.
 constexpr int kFewOverMost = 6;
-// Their reports come late. If they were forgotten at once, each lull would let a new flood in.
+// The congestion fades, or hedges would fill each lull.
 constexpr Duration kMostRemembered = 120ms;
 constexpr int kTimeForEachFade = 14;
 constexpr Duration kCongested = 30ms;
@@ -64,18 +73,20 @@ Duration CongestionMeter::reached_by(Delays delays, size_t enough) const {
 
 void CongestionMeter::add_own_wait(Duration waited) {
   const Time now = clock_.now();
-  if (now >= period_began_ + kPeriod) {
+  if (now >= period_began_ + (period_waits_ < kWaitsInAPeriod ? kLongestPeriod : kPeriod)) {
     end_period(now);
     // If nothing waited for a while in between, these are two stalls and no standing queue.
     if (now - waited > last_wait_at_ + kPeriod) {
-      earlier_wait_ = 0us;
+      earlier_waits_ = {};
       waits_in_a_row_ = 0;
     }
   }
   ++waits_in_a_row_;
   last_wait_at_ = now;
   period_sum_ += waited;
-  ++period_waits_;
+  if (++period_waits_ == 1) {
+    pressure_.note({.queue = reported_, .is_congested = has_long_queue()});
+  }
 }
 
 void CongestionMeter::add_round_trip(Address to, Duration round_trip, bool is_regular) {
@@ -100,16 +111,20 @@ void CongestionMeter::add_round_trip(Address to, Duration round_trip, bool is_re
     const Duration quicker = std::min(before.delay, round_trip);
     path.excess = quicker - usual;
     path.queue = std::min(path.excess, kQueueForEachChange * (abs(round_trip - before.delay) - (quicker / 3)));
-    // A longer path loses nothing, and a queue that overflows does.
-    const Duration creep = std::min(round_trip - path.distance, kDetour) *
-                           (std::min(now - before.taken, kMemory) / 1ms) / (kCreepTime / 1ms);
-    path.distance += retries_.is_short() ? 0us : creep;
+    path.distance += std::min(round_trip - path.distance, kDetour) * (std::min(now - before.taken, kMemory) / 1ms) /
+                     (kCreepTime / 1ms);
   }
 }
 
+void CongestionMeter::add_delivery(bool was_lost) {
+  share_lost_ = std::lerp(share_lost_, was_lost ? 1.0 : 0.0, 1 / kDeliveriesRemembered);
+}
+
 void CongestionMeter::end_period(Time now) {
-  earlier_wait_ = std::exchange(period_sum_, {}) / std::max<int64_t>(std::exchange(period_waits_, 0), 1);
+  earlier_waits_ = {period_wait(std::min(now, period_began_ + kLongestPeriod)), earlier_waits_.front()};
   const Duration elapsed = now - std::exchange(period_began_, now);
+  period_sum_ = {};
+  period_waits_ = 0;
 
   Delays reports;
   for (const auto& [address, report] : reports_) {
@@ -119,7 +134,8 @@ void CongestionMeter::end_period(Time now) {
   }
   const Duration many = reached_by(reports, kBusyByChance + (reports.size() / kReportsForEachBusy));
   const Duration few = std::min(reached_by(reports, kBusyByChance), kFewOverMost * reached_by(reports));
-  elsewhere_ = std::max({many, few, std::min(elsewhere_, kMostRemembered) - (elapsed / kTimeForEachFade)});
+  reported_ = std::max(many, few);
+  elsewhere_ = std::max(reported_, std::min(elsewhere_, kMostRemembered) - (elapsed / kTimeForEachFade));
 
   Delays excesses;
   Delays queues;
@@ -149,29 +165,39 @@ Duration CongestionMeter::own_wait() const {
   return period_waits_ > 0 && clock_.now() < period_began_ + (2 * kPeriod) ? period_sum_ / period_waits_ : 0us;
 }
 
-// What a stall has held up drains within one period.
+Duration CongestionMeter::period_wait(Time until) const {
+  const Duration mean = period_sum_ / std::max<int64_t>(period_waits_, 1);
+  const int64_t at_a_busy_peer = (until - period_began_) / kGapOfABusyPeer;
+  return period_waits_ >= at_a_busy_peer
+             ? mean
+             : std::max(period_sum_ / at_a_busy_peer, mean * std::min(mean, kPeriod).count() / kPeriod.count());
+}
+
+// The middle one of three periods, since what a stall has held up drains within one.
 Duration CongestionMeter::standing_wait() const {
-  return waits_in_a_row_ < kWaitsOfAQueue ? 0us : std::min(earlier_wait_, period_sum_ / period_waits_);
+  const auto [shorter, longer] = std::ranges::minmax(earlier_waits_);
+  return waits_in_a_row_ < kWaitsOfAQueue ? 0us : std::clamp(period_wait(last_wait_at_), shorter, longer);
 }
 
 Duration CongestionMeter::on_the_way() const {
-  return path_excess_ > 0us && retries_.is_short() ? path_excess_ : std::max(path_excess_ - kDetour, 0us);
+  return std::max(path_excess_ - (share_lost_ > kLossOfAFullQueue ? 0us : kDetour), 0us);
 }
 
 Duration CongestionMeter::report() const {
-  return period_waits_ == 0 ? 0us : standing_wait() + std::max(path_queue_, on_the_way());
+  // Round trips are too noisy for the short queues that a large network bears, so lines bear as much in any.
+  const Duration on_the_line =
+      std::max(path_queue_, on_the_way()) - (Pressure::kLongestBearable - pressure_.bearable_queue());
+  return period_waits_ == 0 ? 0us : standing_wait() + std::max(on_the_line, 0us);
 }
 
 Duration CongestionMeter::congestion() const {
   return is_stale() ? 0us : std::max(standing_wait() + on_the_way(), elsewhere_);
 }
 
-bool CongestionMeter::is_congested() const {
+bool CongestionMeter::has_long_queue() const {
   return !is_stale() && std::max(standing_wait() + path_excess_ - kCongested, congestion()) >= kCongested;
 }
 
-bool CongestionMeter::may_be_a_longer_path() const {
-  return std::max(standing_wait() + std::max(path_queue_, path_excess_ - kDetour), elsewhere_) < kCongested;
-}
+bool CongestionMeter::is_congested() const { return has_long_queue() || pressure_.has_lasted(); }
 
 }  // namespace mosaic::transport

@@ -62,8 +62,8 @@ struct Frame {
   // The sender's `LineageCheck::digest`.
   uint32_t lineage = 0;
   LevelStamp levels{};
-  // Sent as zero, and not read.
-  uint8_t spare = 0;
+  // The sender's `Pace::level`, as `code_of` gives it.
+  uint8_t pressure = 0;
 
   Address sender() const { return {.host = host, .port = port}; }
 };
@@ -81,11 +81,17 @@ inline uint8_t sample_of(uint64_t digest, uint32_t call) {
 
 inline uint32_t wait_of(Duration wait) { return std::clamp<int64_t>(wait.count(), 0, UINT32_MAX); }
 
-// A root, so that one byte tells milliseconds apart and still reaches 4 s.
-inline uint8_t queue_code(Duration queue) {
-  return static_cast<uint8_t>(std::min(std::sqrt(queue.count()) / 8, 255.0));
+// A logarithm, so that one byte tells tenths of a millisecond apart and still reaches 10 s.
+inline constexpr double kCodesInADoubling = 16;
+inline constexpr Duration kQueueUnit = 160us;
+inline uint8_t code_of(double doublings) {
+  return static_cast<uint8_t>(std::lround(std::min(doublings * kCodesInADoubling, 255.0)));
 }
-inline Duration queue_of(uint8_t code) { return Duration(64 * code * code); }
+inline double doublings_of(uint8_t code) { return code / kCodesInADoubling; }
+inline uint8_t queue_code(Duration queue) { return code_of(std::log2(1 + (queue / (1.0 * kQueueUnit)))); }
+inline Duration queue_of(uint8_t code) {
+  return std::chrono::duration_cast<Duration>(kQueueUnit * (std::exp2(doublings_of(code)) - 1));
+}
 
 inline size_t index_of(Priority priority) { return static_cast<size_t>(priority); }
 

@@ -34,7 +34,6 @@ class RetryAccount {
     earn(0);
     double& purse = odds == Odds::poor ? for_poor_odds_ : saved_;
     if (purse < 1 + (odds == Odds::good ? kMostSaved / 3 : 0)) {
-      ran_short_at_ = odds == Odds::poor ? ran_short_at_ : clock_.now();
       return false;
     }
     --purse;
@@ -53,8 +52,6 @@ class RetryAccount {
   void note_rescue() { add(kForEachRescue, 1); }
 
   double balance() const { return saved_; }
-  // Whether more has lately been lost than the account could make up for.
-  bool is_short() const { return clock_.now() < ran_short_at_ + 10s; }
 
  private:
   static constexpr double kMostForPoorOdds = 32;
@@ -72,7 +69,6 @@ class RetryAccount {
   double saved_ = kMostSaved;
   double for_poor_odds_ = kMostForPoorOdds;
   Time counted_at_;
-  Time ran_short_at_ = Time::min();
 };
 
 }  // namespace mosaic::transport

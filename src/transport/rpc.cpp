@@ -9,7 +9,7 @@ struct Rpc::Parts {
   Parts(Runtime& runtime, const NetworkSecret& secret, Address self, Keyring* keyring)
       : clock(runtime.clock),
         retries(runtime.clock),
-        meter(runtime.clock, retries),
+        meter(runtime.clock),
         channel(runtime, secret, keyring, self, meter,
                 [this, &network = runtime.network](Contact from, const Frame& frame, std::string_view payload) {
                   // The queue tells of a search's whole wait.
@@ -17,7 +17,7 @@ struct Rpc::Parts {
                       (frame.kind != FrameKind::request || frame.priority != Priority::search)) {
                     note_wait(network.waited());
                   }
-                  meter.add_report(from.address, queue_of(frame.queue));
+                  meter.add_report(from.address, queue_of(frame.queue), doublings_of(frame.pressure));
                   if (frame.kind == FrameKind::request || frame.kind == FrameKind::reply_receipt) {
                     callee.receive(from, frame, payload);
                   } else {
@@ -102,7 +102,9 @@ bool Rpc::is_congested() const { return parts_->meter.is_congested(); }
 
 Duration Rpc::latest_path_excess() const { return parts_->meter.latest_excess(); }
 
-Duration Rpc::congestion_elsewhere() const { return parts_->meter.elsewhere(); }
+const Pressure& Rpc::pressure() const { return parts_->meter.pressure(); }
+
+void Rpc::set_peer_count(size_t peers) { parts_->meter.set_peer_count(peers); }
 
 void Rpc::note_wait(Duration waited) { parts_->note_wait(waited); }
 

@@ -13,6 +13,7 @@
 #include "transport/level_check.h"
 #include "transport/lineage_check.h"
 #include "transport/messages.h"
+#include "transport/pressure.h"
 #include "transport/retry_account.h"
 
 namespace mosaic::transport {
@@ -80,8 +81,7 @@ class Rpc {
   Duration congestion() const;
   // Whether work that can wait should. Queues on the way count sooner for this than for `congestion`.
   bool is_congested() const;
-  // The part of that which other peers report.
-  Duration congestion_elsewhere() const;
+  const Pressure& pressure() const;
   // Shows a queue on the line within one round trip, but cannot tell it from a stall or a longer path.
   Duration latest_path_excess() const;
   // Tells how long something other than a datagram, such as a client's request, waited for this peer's thread.
@@ -90,6 +90,8 @@ class Rpc {
   void note_call_from(Address caller, Duration round_trip);
   // Tells where the neighbours are, so that the queues of one large machine do not pass for congestion.
   void set_machines(Machines machines);
+  // Tells how large the network is, which decides what queues it bears.
+  void set_peer_count(size_t peers);
   // Whoever sends a message again, to the same peer or another, pays from this first.
   RetryAccount& retries();
   const Counters& counters() const;

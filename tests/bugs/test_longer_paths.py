@@ -11,7 +11,7 @@ from collections import Counter
 import pytest
 
 from .images import descriptors, near_copy
-from .marks import needs_prompt_cores, open_bug, require, takes_minutes
+from .marks import needs_prompt_cores, takes_minutes
 from .peers import command, settle, succeeded, sure, wait_until_ready
 from .timing import each, meanwhile, steadily, together
 
@@ -96,15 +96,12 @@ def test_a_peer_whose_path_has_become_longer_refuses_nothing(site, before, after
     assert set(publishes + searches) == {200}
 
 
-STILL_REFUSED = open_bug("longer-paths-still-refuse-publishes", sometimes=True)
-
-
 @takes_minutes(2)
 @pytest.mark.parametrize(
     ("all_paths", "before", "after"),
     [
-        pytest.param(False, 0, 0.135, id="one_longer", marks=STILL_REFUSED),
-        pytest.param(True, 0, 0.12, id="all_longer", marks=STILL_REFUSED),
+        pytest.param(False, 0, 0.135, id="one_longer"),
+        pytest.param(True, 0, 0.12, id="all_longer"),
         pytest.param(False, 0.135, 0.135, id="control_one_long_from_the_start"),
         pytest.param(True, 0.12, 0.12, id="control_all_long_from_the_start"),
     ],
@@ -121,9 +118,7 @@ def test_peers_that_all_publish_refuse_nothing_after_paths_have_grown(site, all_
 
     by_peer = [Counter(answer.status for answer in answers) for answers in each(publish, range(4))]
     print(by_peer)
-    statuses = sum(by_peer, Counter())
-    require(set(statuses) <= {200, 503} and statuses[200] >= statuses.total() / 5, by_peer)
-    assert not statuses[503]
+    assert set(sum(by_peer, Counter())) == {200}
 
 
 @takes_minutes(2)

@@ -159,8 +159,7 @@ class Signal : public ::testing::Test {
   }
 
   simulated::World world{1};
-  RetryAccount retries{world.clock()};
-  CongestionMeter meter{world.clock(), retries};
+  CongestionMeter meter{world.clock()};
   uint32_t peers = 3;
 };
 
@@ -203,7 +202,8 @@ TEST_F(Signal, AShortQueueOnTheWayClosesTheDoorOnlyOnceItOverflows) {
   hear(3, [](uint32_t) { return std::pair(0ms, 170ms); });
   EXPECT_TRUE(meter.is_congested());
   EXPECT_EQ(meter.congestion(), 0ms);
-  while (retries.spend(RetryAccount::Odds::good)) {
+  for (int delivery = 0; delivery < 64; ++delivery) {
+    meter.add_delivery(delivery % 3 == 0);
   }
   EXPECT_GT(meter.congestion(), 100ms);
 }

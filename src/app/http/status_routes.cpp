@@ -197,6 +197,10 @@ void add_network_metrics(Metrics& metrics, search::Node& node) {
   metrics.add_by_class("mosaic_class_datagrams_sent_total", "By purpose.",
                        [&](size_t i) { return rpc.sent.at(i).datagrams; });
   metrics.add_by_class("mosaic_class_bytes_sent_total", "By purpose.", [&](size_t i) { return rpc.sent.at(i).bytes; });
+  metrics.declare("mosaic_method_datagrams_sent_total", "By the number of the call's method.");
+  for (const auto& [method, count] : rpc.datagrams_by_method) {
+    metrics.add_sample("mosaic_method_datagrams_sent_total", fmt::format(R"(method="{}")", method), count);
+  }
   metrics.add_by_class("mosaic_requests_dropped_total", "Other peers' requests given up under load.",
                        [&](size_t i) { return rpc.requests_dropped.at(i); });
   metrics.add("mosaic_datagrams_resent_total", "Sent again after a loss or a silence.", rpc.datagrams_resent);

@@ -42,6 +42,7 @@ void Leases::beat() {
       machines.emplace(member.peer.address, member.peer.machine);
     }
   }
+  context_.rpc.set_peer_count(context_.directory.peer_count());
   context_.rpc.set_machines(std::move(machines));
   std::ignore = take_new_suspects();
   send(std::move(round));

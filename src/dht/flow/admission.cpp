@@ -2,21 +2,19 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numbers>
 #include <random>
 #include <utility>
 
 namespace mosaic::dht {
 namespace {
 
-// The share that gets in halves for each so much congestion beyond what each kind bears. Publishes go by the other
-// peers alone: one publish at a time does little to this peer's own queue, which may well have another cause.
-constexpr Duration kSearchesBear = 50ms;
-// While no search runs here, searches are not the cause of this peer's own queue.
-constexpr Duration kLoneSearchBearsHere = 75ms;
-constexpr Duration kExcessThatHalvesSearches = 30ms;
-constexpr Duration kWritesBear = 15ms;
-constexpr Duration kExcessThatHalvesWrites = 10ms;
+// Beyond this queue, even at this peer alone, the share of searches halves with each so much more.
+constexpr Duration kLongQueue = 75ms;
+constexpr Duration kExcessThatHalves = 60ms;
 
+// Unless queues are long, so many may run whatever the pace. It may have been learned beside another program.
+constexpr size_t kFewInTheNetwork = 32;
 constexpr size_t kMaxSearches = 512;
 // A peer that runs many searches is itself a cause of the queues, and a limit acts sooner than a share can. It holds
 // for their number times the queue.
@@ -34,11 +32,12 @@ constexpr Duration kQueueForManyWrites = 3ms;
 constexpr Duration kWritesYieldFor = 1s;
 constexpr Duration kLongestWriteWait = 3s;
 constexpr Duration kWriteRetry = 100ms;
-// Half of a write's time, and more than it takes to wait out a dead holder.
-constexpr Duration kSlowWrite = 5s;
-constexpr double kLeastWriteLimit = 4;
-constexpr double kWriteLimitForEachQuickWrite = 0.25;
-constexpr Duration kWriteLimitMemory = 30s;
+// By so much it can fall during that wait.
+constexpr double kPressureThatPasses = 2;
+
+constexpr Duration kNotableGap = 10ms;
+// So modest clients pass the limits on memory by a quarter at most.
+constexpr double kLeastShareOfMemory = 0.8;
 
 // A search sends about 10 KB, and that should take a small part of its usual 2 s.
 constexpr uint64_t kBytesPerSecondOfASearch = uint64_t{32} * 1024;
@@ -52,15 +51,46 @@ constexpr std::string_view kUploadIsFull = "this peer's upload limit allows no m
 
 double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
-}  // namespace
-
-bool Admission::draws_place(Duration excess, Duration that_halves) {
-  return excess <= 0s || std::uniform_real_distribution()(random_) < std::exp2(-seconds(excess) / seconds(that_halves));
+size_t part_of(size_t requests, double client_share) {
+  return std::lround(static_cast<double>(requests) * client_share);
 }
 
-Duration Admission::excess_for_searches() const {
-  return std::max(rpc_.congestion() - (searches_ == 0 ? kLoneSearchBearsHere : kSearchesBear),
-                  rpc_.congestion_elsewhere() - kSearchesBear);
+bool fill_memory(size_t requests, size_t limit, double client_share) {
+  return part_of(requests, std::max(client_share, kLeastShareOfMemory)) >= limit;
+}
+
+}  // namespace
+
+double Admission::draw_lot(double client_share) {
+  return std::exponential_distribution(std::numbers::ln2)(random_) - std::log2(client_share);
+}
+
+double Admission::pressure_on_searches() const {
+  const transport::Pressure& pressure = rpc_.pressure();
+  if ((searches_ + 1) * pressure.peer_count() <= kFewInTheNetwork &&
+      rpc_.congestion() < 2 * transport::Pressure::kLongestBearable) {
+    return 0;
+  }
+  return std::max(pressure.on_searches(), seconds(rpc_.congestion() - kLongQueue) / seconds(kExcessThatHalves));
+}
+
+bool Admission::is_refusing_searches(double client_share) const {
+  return clock_.now() < search_refused_at_ + kWritesYieldFor && 2 * client_share > share_of_refused_client_;
+}
+
+bool Admission::has_room_for_search(double client_share) const {
+  if (fill_memory(searches_, kMaxSearches, client_share)) {
+    return false;
+  }
+  const size_t running = part_of(searches_, client_share);
+  if (running < kFewSearches) {
+    return true;
+  }
+  // A flood fills a line long before the congestion shows it. A late round trip alone may mean a longer path.
+  const bool suspects_flood = is_surge(kFewSearches) || rpc_.pressure().on_publishes() > 0;
+  const Duration queue =
+      std::max({rpc_.congestion(), rpc_.queue_delay(), suspects_flood ? rpc_.latest_path_excess() : 0us});
+  return queue * running < kQueueForOneSearch;
 }
 
 bool Admission::fills_upload(size_t requests, uint64_t bytes_per_second_each) const {
@@ -82,105 +112,81 @@ bool Admission::is_surge(size_t by_chance) const {
   return static_cast<double>(searches_) > static_cast<double>(by_chance) + (2 * usual_searches());
 }
 
-Task<Ticket> Admission::admit_search(Time deadline) {
-  if (fills_upload(searches_, kBytesPerSecondOfASearch)) {
+Task<Ticket> Admission::admit_search(Time deadline, double client_share) {
+  if (fills_upload(part_of(searches_, client_share), kBytesPerSecondOfASearch)) {
     ++counters_.searches_refused;
     co_return Ticket::refused(kUploadIsFull);
   }
-  const Time arrived_at = clock_.now();
-  pace_.note_arrival(arrived_at, rpc_.congestion());
-  const auto has_room = [this, is_wary = pace_.remembers_overload(arrived_at)] {
-    if (clock_.now() < search_admitted_at_ + pace_.gap(clock_.now()) || (is_wary && is_surge(kFewSearches))) {
-      return false;
-    }
-    // A flood fills a line long before the congestion shows it. A late round trip alone may mean a longer path.
-    const bool suspects_flood = is_surge(kFewSearches) || rpc_.congestion_elsewhere() > kWritesBear;
-    const Duration queue = std::max({rpc_.congestion(), rpc_.queue_delay(),
-                                     suspects_flood ? rpc_.latest_path_excess() : 0us, pace_.queue_met(clock_.now())});
-    return searches_ < kFewSearches || (searches_ < kMaxSearches && queue * searches_ < kQueueForOneSearch);
-  };
-  Duration excess = excess_for_searches();
-  bool may_enter = draws_place(excess, kExcessThatHalvesSearches);
+  const double lot = draw_lot(client_share);
   const Time give_up = std::min(deadline, clock_.now() + kLongestSearchWait);
-  // A load that the network carries well makes slight queues by chance, and they pass.
-  while (!may_enter && excess < kExcessThatHalvesSearches && arrived_at > search_refused_at_ + kTimeToBecomeUsual &&
-         clock_.now() + kSearchRetry < give_up) {
-    co_await Sleep(clock_, kSearchRetry);
-    excess = excess_for_searches();
-    may_enter = excess <= 0s;
-  }
-  while (may_enter && !has_room()) {
-    const Time now = clock_.now();
-    crowded_from_ = now > std::exchange(crowded_at_, now) + kLongestSearchWait ? now : crowded_from_;
-    may_enter = now < std::min(crowded_from_ + kLongestSearchWait, give_up);
-    if (may_enter) {
-      co_await Sleep(clock_, std::min(random_.jitter(kSearchRetry), give_up - now));
+  while (lot < pressure_on_searches() || !has_room_for_search(client_share)) {
+    if (clock_.now() >= give_up || is_refusing_searches(client_share) || rpc_.pressure().has_lasted()) {
+      ++counters_.searches_refused;
+      search_refused_at_ = clock_.now();
+      share_of_refused_client_ = client_share;
+      co_return Ticket::refused(kOverloaded);
     }
-  }
-  if (!may_enter) {
-    ++counters_.searches_refused;
-    search_refused_at_ = clock_.now();
-    co_return Ticket::refused(kOverloaded);
+    co_await Sleep(clock_, std::min(random_.jitter(kSearchRetry), give_up - clock_.now()));
   }
   ++counters_.searches_admitted;
-  search_admitted_at_ = clock_.now();
   before_searches_change();
-  co_return Ticket::counted_in(searches_, [this, admitted_at = clock_.now()] {
-    before_searches_change();
-    pace_.note_end(clock_.now(), clock_.now() - admitted_at, rpc_.congestion());
-  });
+  co_return Ticket::counted_in(searches_, [this] { before_searches_change(); });
 }
 
-// With too many in a slow holder's queue, all miss their deadlines and none is saved.
-void Admission::adapt_write_limit(Time admitted_at) {
-  const Time now = clock_.now();
-  if (now - admitted_at < kSlowWrite / 2) {
-    write_limit_ = std::min<double>(write_limit_ + kWriteLimitForEachQuickWrite, kMaxWrites);
-  } else if (now - admitted_at > kSlowWrite && admitted_at >= write_limit_cut_at_) {
-    // Aims at quick writes, since a queue's wait is in proportion to its length.
-    const double share = seconds(kSlowWrite / 2) / seconds(now - admitted_at);
-    write_limit_ = std::max(share * static_cast<double>(writes_), kLeastWriteLimit);
-    write_limit_cut_at_ = now;
+bool Admission::has_room_for_write(double client_share, Duration waited_in_calm) const {
+  const size_t searches = part_of(searches_, client_share);
+  // Both show a flood before its queues have stood for long, and a publish can afford to wait and see.
+  if (rpc_.queue_delay() * std::max<int64_t>(searches, 1) > kQueueForOneWrite || (searches > 1 && is_surge(0))) {
+    return false;
   }
+  const auto others = static_cast<int64_t>(part_of(writes_, client_share));
+  return window_.has_room(others, waited_in_calm) &&
+         (others == 0 || rpc_.congestion() <= std::max(kQueueForOneWrite / others, kQueueForManyWrites));
 }
 
-Task<Ticket> Admission::admit_write(Time deadline) {
-  Ticket ticket = co_await wait_for_room(deadline);
+Task<Ticket> Admission::admit_write(Time deadline, double client_share) {
+  Ticket ticket = co_await wait_for_room(deadline, client_share);
   counters_.writes_refused += ticket ? 0 : 1;
   co_return ticket;
 }
 
-Task<Ticket> Admission::wait_for_room(Time deadline) {
-  if (writes_in_flight() >= kMaxWrites) {
+Task<Ticket> Admission::wait_for_room(Time deadline, double client_share) {
+  if (fill_memory(writes_in_flight(), kMaxWrites, client_share)) {
     co_return Ticket::refused(kTooManyWrites);
   }
-  if (fills_upload(writes_in_flight(), kBytesPerSecondOfAPublish)) {
+  if (fills_upload(part_of(writes_in_flight(), client_share), kBytesPerSecondOfAPublish)) {
     co_return Ticket::refused(kUploadIsFull);
   }
-  const auto must_wait = [this] {
-    const auto others = static_cast<int64_t>(writes_);
-    const bool is_limited = clock_.now() < write_limit_cut_at_ + kWriteLimitMemory;
-    // Both show a flood before its queues have stood for long, and a publish can afford to wait and see.
-    return rpc_.queue_delay() * std::max<int64_t>(searches_, 1) > kQueueForOneWrite || (searches_ > 1 && is_surge(0)) ||
-           (others > 0 && (rpc_.congestion() > std::max(kQueueForOneWrite / others, kQueueForManyWrites) ||
-                           (is_limited && static_cast<double>(others) >= write_limit_)));
+  const transport::Pressure& pressure = rpc_.pressure();
+  const double lot = draw_lot(client_share);
+  const auto has_hope = [&] {
+    return !is_refusing_searches(client_share) &&
+           (pressure.on_publishes() < lot + kPressureThatPasses || !pressure.has_lasted());
   };
-  const auto must_yield = [this] { return clock_.now() < search_refused_at_ + kWritesYieldFor; };
   const Time give_up = clock_.now() + std::min(kLongestWriteWait, (deadline - clock_.now()) / 2);
   const Ticket waiting = Ticket::counted_in(waiting_writes_);
-  while (!must_yield() && must_wait() && clock_.now() < give_up) {
-    co_await Sleep(clock_, random_.jitter(kWriteRetry));
+  Time calm_since = clock_.now();
+  const auto has_room = [&] {
+    calm_since = pressure.on_publishes() > 0 ? clock_.now() : calm_since;
+    return has_room_for_write(client_share, clock_.now() - calm_since);
+  };
+  while ((!has_room() || lot < pressure.on_publishes()) && has_hope() && clock_.now() < give_up) {
+    co_await Sleep(clock_, random_.jitter(kWriteRetry), kWriteRetry);
   }
-  // One at a time gets in at the end of its wait.
-  if (must_yield() || (must_wait() && writes_ > 0) ||
-      !draws_place(rpc_.congestion_elsewhere() - kWritesBear, kExcessThatHalvesWrites)) {
+  // One at a time gets in without room at the end of its wait.
+  if (is_refusing_searches(client_share) || lot < pressure.on_publishes() ||
+      !(part_of(writes_, client_share) > 0 ? has_room() : window_.has_room(0, 0s))) {
     co_return Ticket::refused(kWritesYield);
   }
-  co_return Ticket::counted_in(writes_, [this, admitted_at = clock_.now()] { adapt_write_limit(admitted_at); });
+  co_return Ticket::counted_in(
+      writes_, [this, admitted_at = clock_.now()] { window_.note_end(admitted_at, writes_, waiting_writes_); });
 }
 
-Ticket Admission::admit_removal() {
-  return writes_in_flight() >= kMaxWrites ? Ticket::refused(kTooManyWrites) : Ticket::counted_in(removals_);
+bool Admission::holds_background_back() const { return rpc_.pressure().background_gap() > kNotableGap; }
+
+Ticket Admission::admit_removal(double client_share) {
+  return fill_memory(writes_in_flight(), kMaxWrites, client_share) ? Ticket::refused(kTooManyWrites)
+                                                                   : Ticket::counted_in(removals_);
 }
 
 }  // namespace mosaic::dht

@@ -13,8 +13,6 @@
 namespace mosaic::dht {
 namespace {
 
-// Holders that are this close to the quickest count as equal, so that batching can decide between them.
-constexpr Duration kSlack = 1ms;
 constexpr Duration kGonePenalty = 10s;
 // A holder's worth is scaled by a number between this and twice this. Without it, the peers with the most ranges
 // would draw far more than their share.
@@ -63,8 +61,8 @@ void HolderChoice::choose(std::span<Wish> wishes) {
   for (Candidate& candidate : candidates_) {
     candidate.expected += candidate.info.id == self ? 0us : latency_.expected(candidate.info);
   }
-  for (Group& group : groups_) {
-    keep_quickest(group);
+  for (const Duration slack = latency_.slack(); Group & group : groups_) {
+    keep_quickest(group, slack);
   }
   const auto own = std::ranges::find(candidates_, self, [](const Candidate& candidate) { return candidate.info.id; });
   if (own != candidates_.end()) {
@@ -125,14 +123,14 @@ void HolderChoice::list_options(Group& group) {
   }
 }
 
-void HolderChoice::keep_quickest(Group& group) {
+void HolderChoice::keep_quickest(Group& group, Duration slack) {
   const std::span<Option> all = std::span(options_).subspan(group.first_option, group.option_count);
   if (all.empty()) {
     return;
   }
   const auto expected = [this](Option option) { return candidates_[option.candidate].expected; };
   const Duration quickest = expected(std::ranges::min(all, {}, expected));
-  const auto slower = [&](Option option) { return expected(option) > quickest + (quickest / 4) + kSlack; };
+  const auto slower = [&](Option option) { return expected(option) > quickest + (quickest / 4) + slack; };
   group.option_count -= std::ranges::remove_if(all, slower).size();
   // Where peers share no other ranges, batching would give one holder of a hot range all its reads, and its team's.
   if (group.route->holder_count > kHolders && directory_.peer_count() >= kLeastPeersForTeams) {

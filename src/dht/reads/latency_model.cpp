@@ -22,6 +22,8 @@ constexpr Duration kFirstAvoidance = 20ms;
 constexpr int kMaxStrikes = 5;
 // A peer that is being avoided is still better than one across an ocean, unless it is late again and again.
 constexpr Duration kPenaltyForEachStrike = 50ms;
+constexpr Duration kLeastSlack = 1ms;
+constexpr Duration kMostSlack = kPenaltyForEachStrike * 2 / 3;
 
 constexpr float kRememberedVolleyMessages = 12;
 // Twice the usual share of stragglers, and four times. Heeding smaller differences would unbalance the teams.
@@ -75,6 +77,9 @@ Duration LatencyModel::expected(const PeerInfo& peer) {
   }
   return delay;
 }
+
+// Where all queue, the reports are as old as the queues are long. Readers that heeded them would move as a herd.
+Duration LatencyModel::slack() const { return std::clamp(rpc_.congestion(), kLeastSlack, kMostSlack); }
 
 bool LatencyModel::is_much_further(const PeerInfo& far, const PeerInfo& near) {
   const Duration usual = region_of(near).median.value();

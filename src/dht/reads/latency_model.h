@@ -38,6 +38,8 @@ class LatencyModel {
   static RegionId next_further(RegionId id) { return id + (uint64_t{1} << 32); }
   RegionId region_id(const PeerInfo& peer) const;
   Duration expected(const PeerInfo& peer);
+  // Holders that are this close to the quickest count as equal, so that batching can decide between them.
+  Duration slack() const;
   // Whether a message to `near` could be sent twice in the time of one to `far`.
   bool is_much_further(const PeerInfo& far, const PeerInfo& near);
   // After how long a message to the peer is late.

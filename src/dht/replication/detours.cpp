@@ -94,7 +94,8 @@ void Detours::watch(Trip& trip) {
     return;
   }
   // All trips share one wake-up.
-  trip.timer.set(now + kWatchInterval - (now.time_since_epoch() % kWatchInterval), [this, &trip] { watch(trip); });
+  const Time next = now + context_.rpc.pressure().stretched(kWatchInterval);
+  trip.timer.set(next - (next.time_since_epoch() % kWatchInterval), [this, &trip] { watch(trip); });
   if (silences_.size() >= kMaxSilences) {
     silences_.clear();
   }
@@ -102,7 +103,8 @@ void Detours::watch(Trip& trip) {
   const Duration patience = trip.is_unheard() ? kSilence : (errand.led_keys.empty() ? errand.timeout : kSlowness);
   if (trip.is_unheard() && silence.go_between && silence.go_between != trip.go_between) {
     take_detour(trip, *silence.go_between);
-  } else if (trip.lateness(now) >= patience && now >= silence.next_inquiry) {
+  } else if (now >= trip.began + context_.rpc.pressure().stretched(errand.usual_hold + patience) &&
+             now >= silence.next_inquiry) {
     inquire(trip, silence);
   }
 }

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "dht/directory/route_table.h"
+#include "dht/flow/patience.h"
 
 namespace mosaic::dht {
 namespace {
@@ -18,6 +19,10 @@ constexpr size_t kMaxBytesHeld = size_t{2} << 20;
 constexpr uint64_t kCollectionsInASecond = 4;
 // A long way there and back, between two peers.
 constexpr Duration kRoundTrip = 300ms;
+constexpr Duration kLongestCall = 10s;
+// A share that a hub declines goes to one that is not on duty for long, chosen among twice as many each time.
+constexpr int kMostHubsAsked = 6;
+constexpr uint64_t kTurnsToAReserve = 1009;
 constexpr uint64_t kGoldenStep = 0x9e3779b97f4a7c15;
 
 // What peers must agree on to meet at the same hubs. It changes only when their number passes a power of two.
@@ -33,7 +38,7 @@ struct Schedule {
     // If the hub has waited about as long as a first holder would, that need not wait again.
     haste = 3 * hold >= 2 * flush_gap(context, Haste::patient) ? Haste::crowded : Haste::patient;
     usual_time = hold + Writer::usual_time(context, haste, teams / zones);
-    limit = usual_time + kRoundTrip + 2 * context.rpc.congestion();
+    limit = usual_time + kRoundTrip;
   }
 
   // At most.
@@ -43,10 +48,15 @@ struct Schedule {
   // How long a hub collects in a busy network.
   Duration hold;
   Haste haste;
-  // So long after it began to collect, a hub has usually answered, and so long after, it gives up.
+  // So long after it began to collect, a hub has usually answered, and so long after, it gives up in a calm.
   Duration usual_time;
   Duration limit;
 };
+
+Task<> then_set(Task<WriteResult> write, Promise<> over) {
+  co_await write;
+  over.set();
+}
 
 }  // namespace
 
@@ -100,7 +110,7 @@ Hubs::Hubs(Context& context, Writer& writer, const Admission& admission)
 Task<WriteResult> Hubs::write(Batch batch, WriteOptions options) {
   const Schedule schedule(context_);
   if (context_.directory.peer_count() < context_.options.hubs_from_peers || writer_.is_hurried() ||
-      options.deadline < context_.now() + 2 * schedule.limit) {
+      (options.deadline < context_.now() + 2 * schedule.limit && !context_.rpc.is_congested())) {
     co_return co_await writer_.write(std::move(batch), std::move(options), {});
   }
   std::map<size_t, Batch> shares;
@@ -113,8 +123,7 @@ Task<WriteResult> Hubs::write(Batch batch, WriteOptions options) {
   batch = {};
   std::vector<Task<WriteResult>> writes;
   for (auto& [zone, share] : shares) {
-    const bool fits = share.bytes().size() <= kLargestShareBytes;
-    writes.push_back(write_through(fits ? hub_of(zone) : std::nullopt, std::move(share), options));
+    writes.push_back(write_share(zone, std::move(share), options));
   }
   WriteResult whole{.status = WriteResult::Status::saved};
   for (WriteResult& part : co_await when_all(context_.clock(), std::move(writes))) {
@@ -124,7 +133,7 @@ Task<WriteResult> Hubs::write(Batch batch, WriteOptions options) {
   co_return whole;
 }
 
-std::optional<PeerInfo> Hubs::hub_of(size_t zone) const {
+std::optional<PeerInfo> Hubs::hub_of(size_t zone, uint64_t reserve) const {
   const Schedule schedule(context_);
   // Somewhat shorter than the hold, for senders whose calendars or paths differ.
   const Duration turn = schedule.hold * 7 / 8;
@@ -133,7 +142,7 @@ std::optional<PeerInfo> Hubs::hub_of(size_t zone) const {
   const int64_t number = (context_.clock().exact_calendar_time().time_since_epoch() + offset) / turn;
   // Steps of the golden ratio visit the teams evenly, where chance would make some peer a hub seven times as often as
   // most.
-  const uint64_t duty = (static_cast<uint64_t>(number) * schedule.zones) + zone;
+  const uint64_t duty = ((static_cast<uint64_t>(number) + (reserve * kTurnsToAReserve)) * schedule.zones) + zone;
   const Key key{duty * kGoldenStep};
   const uint64_t round = duty / schedule.teams;
   std::vector<PeerInfo> holders = context_.directory.route(key).value_or(Route{}).holders;
@@ -142,17 +151,42 @@ std::optional<PeerInfo> Hubs::hub_of(size_t zone) const {
   return holders.size() > 1 ? std::optional(holders[1 + (round % (holders.size() - 1))]) : std::nullopt;
 }
 
-Task<WriteResult> Hubs::write_through(std::optional<PeerInfo> hub, Batch batch, WriteOptions options) {
+Task<std::optional<transport::Reply>> Hubs::ask(PeerInfo hub, std::string request, Time deadline) {
+  const Schedule schedule(context_);
+  const Time now = context_.now();
+  const Promise<std::optional<transport::Reply>> answer(context_.clock());
+  const transport::Rpc::Call call = context_.rpc.start(
+      hub.contact(), method::kHubWrite, std::move(request),
+      {.timeout = std::min(kLongestCall, deadline - now), .expected_hold = schedule.usual_time, .tell_busy = true},
+      [&answer](std::optional<transport::Reply> reply) { answer.set(std::move(reply)); });
+  // Going round a hub costs many times the messages, so it is worst just when all hubs are late.
+  Patience patience(context_.clock(), context_.rpc);
+  patience.set(now, schedule.limit + kRoundTrip, [&answer] { answer.set(std::nullopt); });
+  co_return co_await answer.future();
+}
+
+Task<WriteResult> Hubs::write_share(size_t zone, Batch batch, WriteOptions options) {
   wire::WriteReply::Outcome outcome;
-  if (hub) {
+  for (int asked = 0; asked < kMostHubsAsked && batch.bytes().size() <= kLargestShareBytes; ++asked) {
+    if (options.background) {
+      co_await writer_.await_background_turn();
+    }
+    const uint64_t reserves = (uint64_t{1} << asked) / 2;
+    const std::optional<PeerInfo> hub =
+        hub_of(zone, asked == 0 ? 0 : reserves + context_.runtime.random.below(reserves));
+    if (!hub || (options.is_wanted && !options.is_wanted())) {
+      break;
+    }
     wire::HubWrite request;
     request.set_entries(batch.bytes());
-    const Schedule schedule(context_);
-    const std::optional<transport::Reply> reply = co_await context_.rpc.call(
-        hub->contact(), method::kHubWrite, std::exchange(request, {}).SerializeAsString(),
-        {.timeout = schedule.limit + kRoundTrip, .expected_hold = schedule.usual_time, .tell_busy = true});
+    const std::optional<transport::Reply> reply =
+        co_await ask(*hub, std::exchange(request, {}).SerializeAsString(), options.deadline);
     if (!reply || !outcome.ParseFromString(reply->body)) {
       outcome.Clear();
+      break;
+    }
+    if (outcome.status() == wire::WriteReply::SAVED) {
+      break;
     }
   }
   Batch rest = Writer::unsaved_of(batch, outcome);
@@ -216,8 +250,13 @@ Task<> Hubs::pass_on(std::shared_ptr<Collection> collection) {
       under.release();
     }
   };
-  co_await writer_.write(std::move(collection->entries), {.deadline = collection->began + schedule.limit},
-                         {.haste = haste, .on_answer = on_answer});
+  const Promise<> over(context_.clock());
+  Patience patience(context_.clock(), context_.rpc);
+  patience.set(collection->began, schedule.limit, [&over] { over.set(); });
+  TaskScope writing;
+  writing.spawn(
+      then_set(writer_.write(std::move(collection->entries), {}, {.haste = haste, .on_answer = on_answer}), over));
+  co_await over.future();
   for (auto& [key, under] : collection->keys) {
     if (under.answered < under.senders.size()) {
       under.release();

@@ -23,9 +23,10 @@ class Hubs {
   struct Sender;
   struct Collection;
 
-  // Nothing if the route that would name it is not known.
-  std::optional<PeerInfo> hub_of(size_t zone) const;
-  Task<WriteResult> write_through(std::optional<PeerInfo> hub, Batch batch, WriteOptions options);
+  // Reserve 0 is the one on duty. Nothing if the route that would name it is not known.
+  std::optional<PeerInfo> hub_of(size_t zone, uint64_t reserve) const;
+  Task<WriteResult> write_share(size_t zone, Batch batch, WriteOptions options);
+  Task<std::optional<transport::Reply>> ask(PeerInfo hub, std::string request, Time deadline);
 
   Task<wire::WriteReply::Outcome> take(wire::HubWrite request);
   void close();

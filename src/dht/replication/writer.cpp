@@ -27,9 +27,6 @@ constexpr Duration kHurryAfterStall = 1s;
 // So many failures may only mean that news of an epoch is still on its way.
 constexpr int kPassingFailures = 4;
 constexpr Duration kScoutGap = 2s;
-constexpr int kQueuesBetweenTurns = 40;
-constexpr Duration kLongestBetweenTurns = 30s;
-constexpr Duration kTurnRetry = 500ms;
 
 PeerInfo first_holder(const std::optional<Route>& route) {
   return route && !route->holders.empty() ? route->holders.front() : PeerInfo{};
@@ -185,8 +182,8 @@ Task<> Writer::send_from(QueueId id) {
       break;
     }
     // An overload makes background work, which passes no door: each publish that it cuts short must be finished.
-    if (id.takes_turns && !take_background_turn()) {
-      co_await Sleep(context_.clock(), context_.runtime.random.jitter(kTurnRetry));
+    if (id.takes_turns && !turns_.take()) {
+      co_await turns_.wait();
       continue;
     }
     const bool is_extra = id.retries || (id.background && context_.rpc.is_congested());
@@ -221,17 +218,10 @@ Task<> Writer::send_from(QueueId id) {
   }
 }
 
-bool Writer::take_background_turn() {
-  const transport::Rpc& rpc = context_.rpc;
-  if (!rpc.is_congested()) {
-    return true;
+Task<> Writer::await_background_turn() {
+  while (!turns_.take()) {
+    co_await turns_.wait();
   }
-  const Duration queue = std::max(rpc.congestion(), rpc.latest_path_excess());
-  if (context_.now() < last_background_turn_ + std::min(kQueuesBetweenTurns * queue, kLongestBetweenTurns)) {
-    return false;
-  }
-  last_background_turn_ = context_.now();
-  return true;
 }
 
 bool Writer::dispose_of(const Parcel& parcel, bool has_failed) {

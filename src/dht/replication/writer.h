@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "dht/context.h"
+#include "dht/flow/turns.h"
 #include "dht/replication/detours.h"
 #include "dht/replication/flush_pace.h"
 
@@ -24,12 +25,15 @@ class Writer {
     std::function<void(Key key, bool is_saved)> on_answer;
   };
 
-  Writer(Context& context, Detours& detours) : context_(context), detours_(detours) {}
+  Writer(Context& context, Detours& detours)
+      : context_(context), detours_(detours), turns_(context.clock(), context.rpc) {}
 
   // See Dht::write.
   Task<WriteResult> write(Batch batch, WriteOptions options, Extras extras);
   // Whether a narrow write has just waited out a new epoch. The next step of its publish has no time to be patient.
-  bool is_hurried() const { return context_.now() < hurry_until_; }
+  bool is_hurried() const { return context_.now() < hurry_until_ && !context_.rpc.is_congested(); }
+  // For a background message that goes another way.
+  Task<> await_background_turn();
 
   // The longest that a write to so many first holders waits on purpose.
   static Duration usual_time(const Context& context, Haste haste, size_t first_holders);
@@ -70,8 +74,6 @@ class Writer {
   void enqueue(Parcel parcel, bool is_retry);
   // Empties the queue, with one message in flight.
   Task<> send_from(QueueId id);
-  // Under congestion, background messages leave one at a time, and the longer the queues the further apart.
-  bool take_background_turn();
   // Drops a parcel that is no longer wanted, and queues again one that has a newer route or has failed. Else false.
   bool dispose_of(const Parcel& parcel, bool has_failed);
   // True if anything was saved or refused.
@@ -83,7 +85,7 @@ class Writer {
   Time hurry_until_{};
   // An outage empties the account. So that its end is noticed, one lasting retry now and then may use the lower half.
   Time next_scout_{};
-  Time last_background_turn_ = Time::min();
+  Turns turns_;
   TaskScope senders_;
 };
 

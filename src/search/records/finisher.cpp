@@ -105,7 +105,8 @@ std::optional<std::string> Finisher::guard(const dht::Entry& entry) {
 size_t Finisher::debt(Duration stuck_for) const {
   return std::ranges::count_if(visits_, [&](const auto& visit) {
     const Duration counts_after = visit.second.finishes_publish ? stuck_for : kLastingAfter;
-    return runtime_.clock.now() - visit.second.began >= counts_after && dht_.leads(visit.first.key);
+    return runtime_.clock.now() - std::max(visit.second.began, held_back_at_) >= counts_after &&
+           dht_.leads(visit.first.key);
   });
 }
 
@@ -118,6 +119,7 @@ size_t Finisher::workers_allowed() const {
 // A visit spends nearly all its time waiting for syncs, which many can share. So there are more while they stay quick.
 void Finisher::adjust_pace() {
   const Time now = runtime_.clock.now();
+  held_back_at_ = dht_.admission().holds_background_back() ? now : held_back_at_;
   const bool is_behind = !queue_.empty() && queue_.begin()->first + kTick <= now;
   const bool are_quick =
       std::ranges::all_of(visits_, [&](const auto& visit) { return now - visit.second.began < kTick / 2; });
@@ -433,7 +435,10 @@ Task<bool> Finisher::save_postings(StoredRecord record, StoredBody stored) {
   }
   // At the body's own version: finishing another's publish must not outrank a removal that came after it.
   const dht::Version version = stored.version_of_postings(era_at(id.key));
-  co_return co_await index_.save(id.key, version, postings_of(stored.body), *filing, while_leading(id.key));
+  dht::WriteOptions options = while_leading(id.key);
+  // Otherwise each publish that an overload cuts short would come back at many times its cost.
+  options.through_hubs = true;
+  co_return co_await index_.save(id.key, version, postings_of(stored.body), *filing, std::move(options));
 }
 
 Task<bool> Finisher::save_as_they_stand(StoredRecord record, std::vector<StoredListing> listings) {

@@ -71,6 +71,8 @@ class Finisher {
   dht::Dht& dht_;
   storage::DiskStore& store_;
   index::Index& index_;
+  // Visits that wait for their turn after an overload are not stuck.
+  Time held_back_at_ = Time::min();
   // How many records it works on at once, besides stuck ones.
   size_t pace_;
   // The same records, by id and by time.

@@ -18,10 +18,14 @@ namespace {
 
 constexpr const char* kFileName = "cluster.json";
 
+std::filesystem::path file_at(const std::filesystem::path& path) {
+  return is_directory(path) ? path / kFileName : path;
+}
+
 }  // namespace
 
 ClusterFile ClusterFile::read(const std::filesystem::path& path) {
-  const std::filesystem::path file = std::filesystem::is_directory(path) ? path / kFileName : path;
+  const std::filesystem::path file = file_at(path);
   std::ifstream input(file);
   if (!input) {
     throw std::runtime_error(fmt::format("cannot read {}; `mosaic cluster up` makes a cluster", file.string()));
@@ -31,6 +35,11 @@ ClusterFile ClusterFile::read(const std::filesystem::path& path) {
   } catch (const nlohmann::json::exception& error) {
     throw std::runtime_error(fmt::format("{} is damaged: {}", file.string(), error.what()));
   }
+}
+
+std::filesystem::file_time_type ClusterFile::changed_at(const std::filesystem::path& path) {
+  std::error_code left_to_read;
+  return last_write_time(file_at(path), left_to_read);
 }
 
 bool ClusterFile::exists_in(const std::filesystem::path& folder) { return std::filesystem::exists(folder / kFileName); }

@@ -23,6 +23,7 @@ struct ClusterPeer {
 struct ClusterFile {
   // Takes the file or its folder.
   static ClusterFile read(const std::filesystem::path& path);
+  static std::filesystem::file_time_type changed_at(const std::filesystem::path& path);
   static bool exists_in(const std::filesystem::path& folder);
   static void remove_from(const std::filesystem::path& folder);
   // Atomic, and readable by the owner only.

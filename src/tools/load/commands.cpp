@@ -138,6 +138,7 @@ void add_network_options(CLI::App& load, Arguments& arguments) {
       ->allow_extra_args(false);
   load.add_option("--spread-readings", arguments.targets.reading_s, "Seconds over which to read the peers' metrics")
       ->check(CLI::Range(0.0, 3600.0).description(""));
+  load.add_flag("--no-readings", arguments.targets.skips_readings, "Read no metrics, and report no costs");
   DriverOptions& driver = arguments.driver;
   load.add_option("--threads", driver.threads, "Of this generator")->check(CLI::Range(1, 256));
   load.add_option("--shard", arguments.shard, "This generator's place among several, from 0")

@@ -56,7 +56,14 @@ Targets::Targets(TargetOptions options) : options_(std::move(options)) {
   });
 }
 
-std::vector<Targets::Peer> Targets::list_peers() const {
+std::vector<Targets::Peer> Targets::list_peers() {
+  std::vector<std::filesystem::file_time_type> changed_at;
+  for (const std::filesystem::path& cluster : options_.clusters) {
+    changed_at.push_back(cluster::ClusterFile::changed_at(cluster));
+  }
+  if (std::exchange(listed_as_of_, changed_at) == changed_at && !peers_.empty()) {
+    return peers_;
+  }
   std::vector<Peer> peers = named_by_url_;
   for (const std::filesystem::path& cluster : options_.clusters) {
     for (const cluster::ClusterPeer& peer : cluster::ClusterFile::read(cluster).peers) {
@@ -112,7 +119,7 @@ void Targets::note_failure(Address peer) {
 std::map<std::string, PeerUsage> Targets::read_metrics() const {
   std::map<std::string, PeerUsage> metrics;
   app::HttpLoop http(options_.token);
-  {
+  if (!options_.skips_readings) {
     const std::lock_guard lock(mutex_);
     auto when = app::SteadyClock::now();
     const std::chrono::duration<double> gap(options_.reading_s / static_cast<double>(peers_.size()));

@@ -25,6 +25,7 @@ struct TargetOptions {
   std::string token;
   // Each reading of the peers' metrics is spread over this time, so that it is no burst on cores that they share.
   double reading_s = 0;
+  bool skips_readings = false;
 };
 
 // Thread-safe.
@@ -50,12 +51,14 @@ class Targets {
     bool gets_requests = true;
   };
 
-  std::vector<Peer> list_peers() const;
+  // Reading the list of thousands of peers each second would take as much of a core as sending their load.
+  std::vector<Peer> list_peers();
   void refresh();
   Task<> admit_if_ready(app::HttpLoop& http, Address peer);
 
   TargetOptions options_;
   std::vector<Peer> named_by_url_;
+  std::vector<std::filesystem::file_time_type> listed_as_of_;
   mutable std::mutex mutex_;
   std::vector<Peer> peers_;
   std::vector<Address> wanted_;

@@ -152,6 +152,37 @@ TEST(Hubs, TakeOnNoMoreThanTheirUploadLimitCarries) {
   EXPECT_EQ(network.total(&HubCounters::collections), 0);
 }
 
+TEST(Hubs, ThatDeclineAreStoodInForByOthers) {
+  HubNetwork network(8);
+  for (size_t peer = 0; peer < 4; ++peer) {
+    network.peers[peer].dht().admission().limit_upload(4096);
+  }
+  for (int round = 0; round < 3; ++round) {
+    network.write_from_many(true);
+  }
+  EXPECT_EQ(network.count(saved), 300);
+  EXPECT_GT(network.total(&HubCounters::shares_saved), 270);
+}
+
+TEST(Hubs, ThatAreLateAreWaitedForOnlyUnderPressure) {
+  for (const Duration queue : {0ms, 200ms}) {
+    HubNetwork network(8);
+    const auto run_for = [&](Duration length) {
+      for (const Time end = network.world.now() + length; network.world.now() < end; network.world.run_for(2ms)) {
+        std::ranges::for_each(network.peers, [&](TestPeer& peer) { peer.running->rpc.note_wait(queue); });
+      }
+    };
+    for (TestPeer& peer : network.peers) {
+      peer.running->store.sync_time = [] { return 1s; };
+    }
+    run_for(3s);
+    network.start_write(network.peers[0], network.spread_over_ring(60));
+    run_for(4s);
+    EXPECT_EQ(network.count(saved), 1);
+    EXPECT_EQ(network.total(&HubCounters::shares_unsaved), queue == 0ms ? 1 : 0);
+  }
+}
+
 TEST(Hubs, StopTryingWhenTheSenderHasStoppedWaiting) {
   HubNetwork network(3);
   TestPeer& client = network.add_client_and_wait();

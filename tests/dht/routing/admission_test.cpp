@@ -63,6 +63,41 @@ TEST_F(AdmissionTest, SlowWritesLetFewerInUntilQuickOnesFollow) {
   EXPECT_EQ(run_all_that_enter(1s), Admission::kMaxWrites);
 }
 
+TEST_F(AdmissionTest, InALargeNetworkABulkOfWritesGetsInOnceTheFirstFewHaveMadeNoQueue) {
+  rpc.set_peer_count(60'000);
+  std::vector<Ticket> running;
+  const auto enter = [](Admission* door, std::vector<Ticket>* tickets) -> Task<> {
+    tickets->push_back(co_await door->admit_write(Time::max()));
+  };
+  for (int asked = 0; asked < 100; ++asked) {
+    writes.spawn(enter(&admission, &running));
+  }
+  world.run_for(1500ms);
+  EXPECT_EQ(running.size(), 2);
+  world.run_for(1s);
+  EXPECT_EQ(running.size(), 100);
+  EXPECT_EQ(admission.counters().writes_refused, 0);
+}
+
+TEST_F(AdmissionTest, AFloodShutsTheDoorOnlyOnItsOwnClient) {
+  std::vector<Ticket> flood;
+  while (Ticket ticket = world.run(admission.admit_write(host.clock().now()))) {
+    flood.push_back(std::move(ticket));
+  }
+  while (Ticket ticket = world.run(admission.admit_search())) {
+    flood.push_back(std::move(ticket));
+  }
+  queue_stands(150ms, 1s);
+  EXPECT_EQ(searches_admitted_of_100(), 0);
+  EXPECT_FALSE(admission.admit_removal());
+  constexpr double kModest = 0.003;
+  for (int search = 0; search < 100; ++search) {
+    EXPECT_TRUE(world.run(admission.admit_search(host.clock().now(), kModest)));
+  }
+  EXPECT_TRUE(world.run(admission.admit_write(host.clock().now(), kModest)));
+  EXPECT_TRUE(admission.admit_removal(kModest));
+}
+
 TEST_F(AdmissionTest, AStallThatDrainsRefusesNothing) {
   for (int stall = 0; stall < 10; ++stall) {
     queue_stands(100us, 1s);
@@ -99,7 +134,7 @@ TEST_F(AdmissionTest, ASlightQueueThatPassesRefusesNothing) {
   EXPECT_EQ(admitted, 20);
 }
 
-TEST_F(AdmissionTest, ASurgeIsHeldBackForAWhileAfterAnOverload) {
+TEST_F(AdmissionTest, ABurstThatMakesNoQueueGetsInSoonAfterAnOverload) {
   const auto enter_together = [this] {
     std::vector<Ticket> running;
     while (Ticket ticket = world.run(admission.admit_search(host.clock().now()))) {
@@ -113,9 +148,7 @@ TEST_F(AdmissionTest, ASurgeIsHeldBackForAWhileAfterAnOverload) {
   };
   search_beside(100us, 100ms);
   search_beside(40ms, 1s);
-  queue_stands(100us, 15s);
-  EXPECT_LT(enter_together(), 10);
-  queue_stands(100us, 16s);
+  queue_stands(100us, 2s);
   EXPECT_GT(enter_together(), 100);
 }
 

@@ -24,6 +24,7 @@ int run(int argc, char** argv) {
       ->check(CLI::NonNegativeNumber);
   app.add_option("--seed", options.seed);
   app.add_flag("-v,--verbose", options.verbose, "Print the peers' logs with simulated times");
+  app.add_flag("--timeline", options.prints_timeline, "Print each second's service, pressure and datagrams");
   CLI11_PARSE(app, argc, argv);
   bool passed = true;
   for (const std::string& row : rows) {

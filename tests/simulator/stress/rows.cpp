@@ -252,6 +252,14 @@ double begin_flood(double factor, Trial& trial) {
   return peak;
 }
 
+void require_no_suspension(const Trial& trial, Spell spell, Report& report) {
+  double seconds = 0;
+  for (Time time = spell.from; time <= spell.to; time += 1s) {
+    seconds += trial.counters_at(time).suspended_holders > 0 ? 1 : 0;
+  }
+  report.at_most("seconds in which a holder was suspended", seconds, 0);
+}
+
 void overload(double factor, void (*weaken)(Trial&), Trial& trial, Report& report) {
   weaken(trial);
   const Spell calm = trial.run_calm();
@@ -266,7 +274,41 @@ void overload(double factor, void (*weaken)(Trial&), Trial& trial, Report& repor
   report.note("publishes acknowledged a second",
               static_cast<double>(trial.service(kPublish, {flood}).times.size()) / flood.seconds());
   report.note("search p99, ms", trial.service(kSearch, {flood}).milliseconds_at(0.99));
+  report.note("search p99 over calm, after 3 s", search_p99_over_calm(trial, {flood.without_first(3s)}, calm));
   note_repairs(trial, {flood.from, afterwards.to}, report);
+  require_recovery(trial, afterwards, calm, report);
+}
+
+// Without a limit, hubs give up, each publish is then sent directly, and what fails comes back to be finished.
+void publish_flood(Trial& trial, Report& report) {
+  weaken_processors(trial);
+  const Spell calm = trial.run_calm();
+  const Traffic::Rates usual = trial.usual_rates();
+  const auto acknowledged = [&](Spell spell) {
+    return static_cast<double>(std::ranges::count_if(trial.traffic.requests(),
+                                                     [&](const Request& request) {
+                                                       return request.kind == kPublish && request.took &&
+                                                              spell.contains(request.began + *request.took);
+                                                     })) /
+           spell.seconds();
+  };
+  double peak = 0;
+  for (double rate = 4 * usual.publishes; peak == 0 || peak > rate / 2; rate *= 1.4) {
+    trial.traffic.set_rates({.searches = usual.searches, .publishes = rate});
+    peak = std::max({peak, acknowledged(trial.run(5s)), 1.0});
+  }
+  trial.traffic.set_rates(usual);
+  trial.run(kTimeToNotice);
+  trial.traffic.set_rates({.searches = usual.searches, .publishes = 10 * peak});
+  const Spell flood = trial.run(trial.options().length.value_or(20s));
+  trial.traffic.set_rates(usual);
+  const Spell afterwards = trial.run(kTimeAfterwards);
+  trial.finish();
+  note_calm(trial, calm, report);
+  report.note("peak goodput, requests a second", peak);
+  report.at_least("goodput, % of peak", 100 * acknowledged(flood) / peak, 80);
+  report.note("% of searches complete", trial.service(kSearch, {flood}).percent_within(Duration::max()));
+  require_no_suspension(trial, {flood.from, afterwards.to}, report);
   require_recovery(trial, afterwards, calm, report);
 }
 
@@ -503,6 +545,7 @@ std::vector<Row> make_rows() {
                            {"overload_10", std::bind_front(overload, 10, weaken_processors)},
                            {"line_overload_3", std::bind_front(overload, 3, narrow_lines)},
                            {"line_overload_10", std::bind_front(overload, 10, narrow_lines)},
+                           {"publish_flood", publish_flood, [](TrialOptions& options) { options.has_hubs = true; }},
                            {"one_full_machine", one_full_machine},
                            {"partition_tenth", std::bind_front(partition, 0.1)},
                            {"partition_half", std::bind_front(partition, 0.5)},
@@ -534,6 +577,9 @@ Report run_row(std::string_view name, TrialOptions options) {
   Trial trial(options);
   Report report;
   row->run(trial, report);
+  if (options.prints_timeline) {
+    fmt::print("{}", trial.timeline());
+  }
   const std::vector<std::string>& wrong = trial.traffic.wrong_answers();
   report.at_most(wrong.empty() ? "wrong answers" : "wrong answers, such as: " + wrong.front(),
                  static_cast<double>(wrong.size()), 0);

@@ -62,11 +62,7 @@ TEST(Teams, ATwentiethLoseHalfTheirDatagrams) { expect_passes("loss_50", {.peers
 TEST(Teams, ATwentiethStutter) { expect_passes("stutter_90", {.peers = 120, .share = 0.05}); }
 TEST(Teams, TwoOfFortyMachinesAreLost) { expect_passes("two_machines_lost", {.peers = 120, .machines = 40}); }
 TEST(Teams, TwoMachinesAreLostAndAThirdIsCapped) { expect_passes("lost_and_capped", {.peers = 120, .machines = 40}); }
-TEST(Teams, TenTimesWhatTheLinesCarry) {
-  expect_open_bug("K15-slow-return-after-full-lines",
-                  {{"goodput, % of peak", {.least = 60}}, {"seconds until service is back", {.most = 10}}},
-                  "line_overload_10", {.peers = 120});
-}
+TEST(Teams, TenTimesWhatTheLinesCarry) { expect_passes("line_overload_10", {.peers = 120}); }
 TEST(Teams, ATenthIsCutOffAndAudits) { expect_passes("audited_partition", {.peers = 120, .round_trip = 150ms}); }
 TEST(Teams, ATenthThatIsLostIsReplacedWithinAMinute) {
   expect_open_bug("K27-loosened-tests", {{"ranges that still lack a lost holder's copy", {.most = 50}}},

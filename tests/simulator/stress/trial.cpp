@@ -1,5 +1,7 @@
 #include "tests/simulator/stress/trial.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
 
@@ -37,6 +39,7 @@ Trial::Trial(const TrialOptions& options)
     : world(options.seed),
       cluster(world, {.peers = options.peers,
                       .machines = machines_of(options),
+                      .hubs_from_peers = options.has_hubs ? 0 : dht::Options().hubs_from_peers,
                       .store = {.min_free_bytes = 0},
                       .index = {.frozen = true}}),
       traffic(world, cluster),
@@ -122,6 +125,15 @@ void Trial::count() {
       sums.repair_bytes += static_cast<double>(status.repair_bytes_received);
       sums.recent_write_bytes += static_cast<double>(status.recent_write_bytes);
       sums.epochs += static_cast<double>(status.epochs_decided);
+      for (const dht::RangeStatus& range : status.ranges) {
+        sums.suspended_holders += static_cast<double>(range.suspended.size());
+      }
+      sums.pressure_on_searches += peer->node->rpc().pressure().on_searches();
+      sums.pressure_on_publishes += peer->node->rpc().pressure().on_publishes();
+      sums.congestion_ms += peer->node->rpc().congestion() / 1.0ms;
+      for (const auto& [method, datagrams] : peer->node->rpc().counters().datagrams_by_method) {
+        sums.datagrams_by_method[method] += datagrams;
+      }
       sums.records_to_tidy += static_cast<double>(peer->node->records_to_tidy());
     }
   }
@@ -167,6 +179,29 @@ Trial::Service Trial::service(Request::Kind kind, const Spells& spells) const {
   }
   std::ranges::sort(service.times);
   return service;
+}
+
+std::string Trial::timeline() const {
+  const auto healthy = static_cast<double>(options_.peers - picked_.size());
+  std::string text;
+  for (auto before = counters_.begin(), after = std::next(before); after != counters_.end(); before = after++) {
+    text += fmt::format("{:>4} s:", (before->first - counters_.begin()->first) / 1s);
+    const Counters& sums = after->second;
+    for (const auto& [name, kind, pressure] :
+         {std::tuple("searches", Request::Kind::search, sums.pressure_on_searches),
+          std::tuple("publishes", Request::Kind::publish, sums.pressure_on_publishes)}) {
+      const Service served = service(kind, {{before->first, after->first}});
+      text += fmt::format(" {} {}/{}, p99 {:.0f} ms, pressure {:.1f};", name, served.times.size(), served.asked,
+                          served.milliseconds_at(0.99), pressure / healthy);
+    }
+    text += fmt::format(" congestion {:.1f} ms; epochs {}; datagrams by method", sums.congestion_ms / healthy,
+                        sums.epochs - before->second.epochs);
+    for (auto earlier = before->second.datagrams_by_method; const auto& [method, count] : sums.datagrams_by_method) {
+      text += count > earlier[method] ? fmt::format(" {}:{}", method, count - earlier[method]) : "";
+    }
+    text += '\n';
+  }
+  return text;
 }
 
 double Trial::per_second(double Counters::* counter, const Spells& spells) const {

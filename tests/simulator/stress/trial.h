@@ -18,9 +18,12 @@ struct TrialOptions {
   std::optional<Duration> length;
   // Between machines. Each datagram takes up to a quarter longer or shorter.
   Duration round_trip = 20ms;
+  // Whether publishes go through hubs, as they otherwise do only among hundreds of peers.
+  bool has_hubs = false;
   uint64_t seed = 1;
   // Prints the peers' logs.
   bool verbose = false;
+  bool prints_timeline = false;
 };
 
 // A stretch of a trial, from one whole second to another.
@@ -42,8 +45,13 @@ class Trial {
     double datagrams_sent = 0;
     double repair_bytes = 0;
     double epochs = 0;
+    double suspended_holders = 0;
     double records_to_tidy = 0;
     double recent_write_bytes = 0;
+    double pressure_on_searches = 0;
+    double pressure_on_publishes = 0;
+    double congestion_ms = 0;
+    std::map<int, uint64_t> datagrams_by_method;
     // Over all machines: datagrams sent and received.
     double processor_work = 0;
   };
@@ -80,6 +88,8 @@ class Trial {
   Service service(Request::Kind kind, const Spells& spells) const;
   double per_second(double Counters::* counter, const Spells& spells) const;
   const Counters& counters_at(Time time) const { return counters_.at(time); }
+  // A line for each second.
+  std::string timeline() const;
   bool is_healthy(size_t peer) const { return !picked_.contains(peer); }
 
   simulated::World world;
