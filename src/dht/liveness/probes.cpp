@@ -140,8 +140,9 @@ void Probes::seek(const PeerInfo& silent, const Config& config) {
 
 // Usually no answer comes, and others ask too, so it is sent again only once.
 Task<bool> Probes::reaches(PeerInfo silent, PeerInfo through) {
-  const std::optional<transport::Reply> reply = co_await context_.rpc.call(
-      through.contact(), method::kReach, to_wire(silent).SerializeAsString(), {.timeout = 2 * kHeartbeatInterval, .expected_hold = kHeartbeatInterval});
+  const std::optional<transport::Reply> reply =
+      co_await context_.rpc.call(through.contact(), method::kReach, to_wire(silent).SerializeAsString(),
+                                 {.timeout = 2 * kHeartbeatInterval, .expected_hold = kHeartbeatInterval});
   co_return reply.has_value();
 }
 

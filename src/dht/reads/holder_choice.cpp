@@ -61,8 +61,8 @@ void HolderChoice::choose(std::span<Wish> wishes) {
   for (Candidate& candidate : candidates_) {
     candidate.expected += candidate.info.id == self ? 0us : latency_.expected(candidate.info);
   }
-  for (const Duration slack = latency_.slack(); Group & group : groups_) {
-    keep_quickest(group, slack);
+  for (Group& group : groups_) {
+    keep_quickest(group);
   }
   const auto own = std::ranges::find(candidates_, self, [](const Candidate& candidate) { return candidate.info.id; });
   if (own != candidates_.end()) {
@@ -123,14 +123,14 @@ void HolderChoice::list_options(Group& group) {
   }
 }
 
-void HolderChoice::keep_quickest(Group& group, Duration slack) {
+void HolderChoice::keep_quickest(Group& group) {
   const std::span<Option> all = std::span(options_).subspan(group.first_option, group.option_count);
   if (all.empty()) {
     return;
   }
   const auto expected = [this](Option option) { return candidates_[option.candidate].expected; };
   const Duration quickest = expected(std::ranges::min(all, {}, expected));
-  const auto slower = [&](Option option) { return expected(option) > quickest + (quickest / 4) + slack; };
+  const auto slower = [&](Option option) { return expected(option) > quickest + (quickest / 4) + latency_.slack(); };
   group.option_count -= std::ranges::remove_if(all, slower).size();
   // Where peers share no other ranges, batching would give one holder of a hot range all its reads, and its team's.
   if (group.route->holder_count > kHolders && directory_.peer_count() >= kLeastPeersForTeams) {

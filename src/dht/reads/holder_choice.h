@@ -65,7 +65,7 @@ class HolderChoice {
   uint32_t group_for(const RouteRow& route, uint64_t tried);
   uint32_t candidate_for(PeerId id);
   void list_options(Group& group);
-  void keep_quickest(Group& group, Duration slack);
+  void keep_quickest(Group& group);
   std::span<const Option> options(const Group& group) const;
   void decide(Group& group);
   void take(uint32_t candidate, std::span<Group> groups);
