@@ -3,7 +3,9 @@
  *
  * Up to MOST_FROZEN machines are frozen, or a whole region. The note of a frozen machine passes every lease. By
  * vouching.pml, any other passes only a lease that was still running. The holder may be dropped at any time, and later
- * admitted anew. It always believes its lease. confirming.pml shows that it is confirmed only while it is not dropped. */
+ * admitted anew. It always believes its lease. confirming.pml shows that it is confirmed only while it is not dropped.
+ *
+ * The asker knows how many machines and regions there are. RecentQuorum keeps rumours from changing that. */
 
 /* -DBROKEN=RULE leaves a rule out. */
 mtype = {NONE, NOTES_AFTER_THE_START, NOTES_AFTER_A_HANDOVER, ENOUGH_MACHINES, MACHINES_NOT_PEERS, A_FAR_CLOCK,

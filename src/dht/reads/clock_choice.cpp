@@ -47,7 +47,7 @@ bool ClockChoice::are_voters_much_nearer() const {
   if (!confirming) {
     return false;
   }
-  ClockQuorum in_time(peers_);
+  ClockQuorum in_time = quorum();
   for (const PeerInfo& peer : peers_.near({}, peers_.count())) {
     if (rpc_.round_trip(peer.address).value_or(0s) < (kRoundTripsWhenConfirming * *confirming) + kNotableWait) {
       in_time.count(peer);

@@ -1,12 +1,12 @@
-// Whether this peer's next search should rest on leases, and whom it asks for the time besides its holders. All of it
-// only decides what a search costs.
+// Whether this peer's next search should rest on leases, and whom it asks for the time besides its holders. All but the
+// quorum only decides what a search costs.
 #pragma once
 
 #include <vector>
 
-#include "dht/reads/clock_quorum.h"
 #include "dht/reads/latency_model.h"
 #include "dht/reads/reads.h"
+#include "dht/reads/recent_quorum.h"
 #include "dht/reads/timekeeping.h"
 
 namespace mosaic::dht {
@@ -15,6 +15,8 @@ class ClockChoice {
  public:
   ClockChoice(Runtime& runtime, const transport::Rpc& rpc, const PeerTable& peers, const ReplicaView& replicas,
               LatencyModel& latency);
+
+  ClockQuorum quorum() const { return quorum_.get(); }
 
   // False if confirmations would be quicker than the clocks, or clocks have lately been short.
   bool are_clocks_worth_asking();
@@ -36,6 +38,7 @@ class ClockChoice {
   const PeerTable& peers_;
   const ReplicaView& replicas_;
   LatencyModel& latency_;
+  RecentQuorum quorum_{runtime_.clock, peers_};
   Time confirm_until_;
   Time compare_at_;
   Time short_at_;

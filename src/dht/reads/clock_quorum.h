@@ -21,6 +21,10 @@ class ClockQuorum {
 
   // Where so many machines are asked anyway, half of them cost no time.
   void want_half_of(size_t machines) { wanted_machines_ = std::max(wanted_machines_, machines / 2); }
+  void want_as_much_as(const ClockQuorum& other) {
+    wanted_machines_ = std::max(wanted_machines_, other.wanted_machines_);
+    lacks_far_clock_ |= other.lacks_far_clock_;
+  }
 
   // Returns whether the machine is new.
   bool count(const PeerInfo& peer) {

@@ -49,7 +49,7 @@ void ProofRun::begin() {
 }
 
 void ProofRun::begin_stage() {
-  stages_.push_back({.wanted = ClockQuorum(context_.directory.peers()), .handovers = context_.handovers.count()});
+  stages_.push_back({.wanted = context_.clocks.quorum(), .handovers = context_.handovers.count()});
 }
 
 void ProofRun::expect_read_of(Key key) { needs_stage_ |= context_.handovers.has_since(key, stages_.back().handovers); }

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "dht/reads/read_proof.h"
+#include "dht/reads/recent_quorum.h"
 #include "dht/reads/timekeeping.h"
 #include "dht/routing_methods.h"
 #include "tests/dht/routing/routing_network.h"
@@ -130,13 +131,15 @@ TEST(ProofRules, OfFewerThanFourMachinesAllAreNeeded) {
 }
 
 TEST(ProofRules, AMachineThatIsLeavingStandsInForNoneOfThose) {
-  Stage stage({.peers_on_a_machine = 4});
-  for (size_t peer = 4; peer < 8; ++peer) {
-    stage.network[peer].directory.report_gone(stage.network.info(peer));
+  for (const Duration since : {Duration(2s), 3 * RecentQuorum::kKeptFor}) {
+    Stage stage({.peers_on_a_machine = 4});
+    for (size_t peer = 4; peer < 8; ++peer) {
+      stage.network[peer].directory.report_gone(stage.network.info(peer));
+    }
+    stage.world.run_for(since);
+    ASSERT_EQ(stage.network[0].directory.peers().machine_count(), 2);
+    EXPECT_FALSE(stage.believes_after_a_freeze(first(8)));
   }
-  stage.world.run_for(2s);
-  ASSERT_EQ(stage.network[0].directory.peers().machine_count(), 2);
-  EXPECT_FALSE(stage.believes_after_a_freeze(first(8)));
 }
 
 TEST(ProofRules, FourFrozenMachinesAreBeyondTheAssumptionUnlessTheAskerAlwaysConfirms) {
@@ -154,6 +157,21 @@ TEST(ProofRules, OneRunningClockOutweighsFourFrozenOnes) {
 
 TEST(ProofRules, AFrozenRegionProvesNothing) {
   EXPECT_FALSE(Stage({.peers_in_a_region = 8}).believes_after_a_freeze(first(8)));
+}
+
+TEST(ProofRules, ARumourThatTheOthersAreGoneLowersNoQuorum) {
+  for (const uint32_t frozen : {3, 8}) {
+    for (Duration wait{}; wait < RecentQuorum::kKeptFor; wait += 3s) {
+      Stage stage({.peers_in_a_region = frozen < ClockQuorum::kLeastMachines ? 12 : frozen});
+      stage.world.run_for(wait);
+      stage.cut_off(first(frozen));
+      for (size_t peer = frozen; peer < stage.network.size(); ++peer) {
+        stage.network[0].directory.report_gone(stage.network.info(peer));
+      }
+      stage.world.run_for(2s);
+      EXPECT_FALSE(stage.believes_after_a_freeze(first(frozen))) << frozen << " after " << wait / 1s;
+    }
+  }
 }
 
 TEST(ProofRules, NoSearchWaitsForAFewPeersWithAnotherLabel) {

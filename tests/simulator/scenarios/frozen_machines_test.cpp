@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "dht/context.h"
+#include "dht/directory/directory.h"
 #include "dht/routing_methods.h"
 #include "index/postings/lookups.h"
 #include "tests/simulator/freeze.h"
@@ -144,6 +145,37 @@ TEST_P(FrozenMachines, MissNoOldImageWhenTheyLearnOfAHandoverDuringAnUpload) {
   const auto answer = simulation.world.run(asker.searcher().search(
       {.image = simulation.users.painter().with_one_descriptor_changed(picture), .proof = std::move(proof)}));
   EXPECT_TRUE(!answer || answer->partial() || !answer->results.empty());
+}
+
+TEST(FrozenAfterAPartition, MachinesThatHaveJustHeardThatTheOthersAreGoneGiveNoOldAnswer) {
+  Simulation simulation(1, {.peers = 21, .machines = 7});
+  Cluster& cluster = simulation.cluster;
+  simulation.require_settling();
+  cluster.set_links({.delay = 10ms});
+  const std::vector<Image*> images = publish_new_images(simulation, kImages);
+  std::vector<Address> cut_off;
+  std::vector<Address> others;
+  for (const Peer* peer : cluster.running()) {
+    (cluster.machine_of(peer->number) == 1 ? cut_off : others).push_back(peer->host.address());
+  }
+  simulation.world.fabric().partition(cut_off, others);
+  simulation.run_for(90s);
+  simulation.world.fabric().heal();
+
+  const dht::Directory* misled = nullptr;
+  const auto is_misled = [&](Address address) {
+    misled = &cluster.peer_at(address)->node->dht().directory();
+    return misled->peers().machine_count() <= Freeze::kMostMachines;
+  };
+  ASSERT_TRUE(simulation.world.run_until([&] { return std::ranges::any_of(others, is_misled); }, 1min));
+  std::vector<Peer*> listed = cluster.running();
+  std::erase_if(listed, [&](Peer* peer) { return misled->is_gone(peer->node->dht().self().id); });
+  Freeze freeze(simulation, listed);
+  freeze.write_meanwhile(images, 15s);
+  ASSERT_GT(freeze.writes_missed(), 0);
+  freeze.thaw();
+  simulation.run_for(3s);
+  EXPECT_EQ(simulation.checker.violation(), std::nullopt);
 }
 
 }  // namespace
