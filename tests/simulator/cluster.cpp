@@ -302,6 +302,10 @@ std::optional<std::string> Cluster::why_peer_unsettled(Peer& peer) {
   if (status.repairs_in_progress > 0) {
     return "has repairs in progress";
   }
+  // It may be so beside four serving holders, and its old copy stays until that ends.
+  if (std::ranges::count(status.ranges, "suspended", &dht::RangeStatus::role) > 0) {
+    return "is suspended";
+  }
   if (index.in_progress > 0) {
     return "has handovers in progress";
   }

@@ -6,8 +6,10 @@
 #include <array>
 #include <bit>
 #include <cstdint>
+#include <cstdio>
 #include <cstdlib>
 #include <new>
+#include <tuple>
 
 namespace {
 
@@ -56,6 +58,7 @@ void map_arena() {
   const size_t bytes = bytes_of(size_class);
   const size_t slabs = (bytes + kSlabBytes - 1) / kSlabBytes;
   if (slabs > class_of_slab.size() - slabs_used) {
+    std::ignore = std::fputs("this seed needs more than the 16 GiB of mosaic-campaign\n", stderr);
     std::abort();
   }
   char* start = arena + (slabs_used * kSlabBytes);
