@@ -52,7 +52,7 @@ class DistantFill : public ::testing::Test {
     }
   }
 
-  // From its first byte until it has every entry.
+  // From its first byte until it has every entry. It must not serve before that.
   Result fill(const std::function<void()>& at_the_start = [] {}) {
     filler.start();
     const size_t had = filler.disk.entries.size();
@@ -63,7 +63,8 @@ class DistantFill : public ::testing::Test {
     calling.spawn(keep_calling(&waits));
     at_the_start();
     const auto& all = network.peers[0].disk.entries;
-    EXPECT_TRUE(network.world.run_until([&] { return filler.disk.entries.size() == all.size(); }, 60s));
+    const auto has_ended = [&] { return filler.disk.entries.size() == all.size() || filler.dht().is_current(kList); };
+    EXPECT_TRUE(network.world.run_until(has_ended, 60s));
     EXPECT_TRUE(filler.disk.entries == all);
     calls_.clear();
     std::ranges::sort(waits);
