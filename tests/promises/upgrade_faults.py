@@ -21,7 +21,12 @@ class UpgradeFaults(Faults):
     _levels_ahead = 0
 
     def menu(self) -> list[Callable[[], None]]:
-        return [self.roll_beside_crashes, self.open_without_stragglers, self.open_before_a_crash_of_all]
+        return [
+            self.roll_beside_crashes,
+            self.go_back_to_copies,
+            self.open_without_stragglers,
+            self.open_before_a_crash_of_all,
+        ]
 
     def roll_beside_crashes(self) -> None:
         peers = self._some(len(self._network.peers))
@@ -32,6 +37,23 @@ class UpgradeFaults(Faults):
         self._roll(peers[:1], earlier)
         self._roll([*peers[1::2], peers[0]], later)
         self._observer.expect_level(self._open_at(peers[0]))
+
+    def go_back_to_copies(self) -> None:
+        """Two holders of one range are copied after a clean stop, which earns a folder trust. After the upgrade all
+        stop, and they return on those copies, one of them damaged."""
+        victims = self._partners(self._bad_disks_allowed())
+        self._kill("stop for a copy", victims, signal.SIGTERM)
+        for peer in victims:
+            peer.keep_old_copy()
+        self._restart(victims)
+        self._observer.expect_recovery()
+        self._roll(self._some(len(self._network.peers)), self._next_release())
+        self._observer.expect_level(self._open_at(victims[0]))
+        self._kill("stop all", self._network.peers, signal.SIGTERM)
+        for peer in victims:
+            peer.restore_old_copy()
+        self._recorder.mark("strike", what=victims[-1].damage_files(self._chance))
+        self._restart([*victims, *(peer for peer in self._network.peers if peer not in victims)])
 
     def open_without_stragglers(self) -> None:
         """Two holders of one range are off. One returns upgraded. The other does not, and must be turned away."""
