@@ -289,6 +289,25 @@ A model that wrote none of them read every test that lost or changed a line up t
 | `test_forks.py`, crowded images, abandoned successors, confinement, `succeeding.pml` | more assertions or cases | stricter |
 | `race_test`, `sift_test`, `versions_test`, the routing fixture, the page's helper | new interfaces | as strict |
 
+It read the later ones as they came.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `Plan`, the row of a mass outage | A dead voter is now replaced in an outage. The copy still waits | it asserts the new rule, in four rows |
+| `ASurgeIsHeldBackForAWhileAfterAnOverload`, `SearchPaceTest.*` | The first asserts the opposite, and the others went with their code | the door no longer remembers an overload. The rows of overload keep their limits |
+| `TenTimesWhatTheLinesCarry`, `test_peers_that_all_publish_refuse_nothing…` | They were expected failures | stricter |
+| `AShortQueueOnTheWay…` | Lost deliveries close the door, where an empty retry account did | as strict, for the new signal |
+| `ProbesTravelWithTheCandidates` | Its image is no longer read early | stricter: it could not fail |
+| `test_raw_files.py` | A raw file with a preview is read, and one without is still refused | as strict |
+| `DistantFill.*` | The filler must have every entry before it serves | stricter: the mutation `unanswered-page-skipped` passed them, since a later comparison fetched the page |
+
+The reader changed these two itself.
+
+| test | change | why |
+| --- | --- | --- |
+| the simulator's recovery | A network has not settled while a peer is suspended | A suspended peer beside four serving holders keeps its old copy, and that was taken for a failed clean-up. The check now comes later, and the suspension must end within the same five minutes |
+| `RejoinsThroughAFullDiskAndPowerCuts` | Its power cut also comes as soon as the file of addresses has gone | Syncs take random times, so one try could do all that was left. The assertions are the same |
+
 The same model tightened two that had been loosened before. Each passed afterwards.
 
 | test | now also requires |

@@ -412,7 +412,9 @@ TEST_F(ShutOutSurvivor, RejoinsThroughAFullDiskAndPowerCuts) {
   EXPECT_FALSE(cluster.rejoin(*latecomer, invite));
   host.disk().set_capacity(simulated::MemoryDisk::kDefaultCapacity);
 
-  // Each try gets further, until the store has been emptied.
+  // Each try gets further, until the store has been emptied. One with a quick disk must not get to the end.
+  const auto is_past_the_store = [&] { return host.disk().map("addresses") == nullptr; };
+  ASSERT_FALSE(is_past_the_store());
   for (Duration lasts{};; lasts += 300us) {
     std::optional<storage::DiskStore> store(std::in_place, host.runtime(), ClusterOptions().store);
     const bool is_empty = store->notes().empty();
@@ -420,7 +422,7 @@ TEST_F(ShutOutSurvivor, RejoinsThroughAFullDiskAndPowerCuts) {
     scope.spawn([](Task<bool> rejoining) -> Task<> {
       co_await rejoining;
     }(search::finish_rejoining(&host.runtime(), &*store, search::lineage_being_left(host.disk()).value())));
-    simulation.world.run_for(is_empty ? 0s : lasts);
+    std::ignore = simulation.world.run_until(is_past_the_store, is_empty ? 0s : lasts);
     host.power_cut([&] {
       scope.cancel_all();
       store.reset();
