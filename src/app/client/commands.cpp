@@ -53,8 +53,8 @@ class Commands {
         add("publish", "Publish pictures or descriptors, from files and folders", [](const Arguments& given) {
           exit_unless(publish_files(given.peer, with_force_for_one_purpose(given.publish)));
         });
-    command.add_option("PATH", options.paths, "A picture, a .npy, .bvecs or .fvecs file, or a folder of them")
-        ->required();
+    command.add_option("PATH", options.paths,
+                       "A picture, a .npy, .bvecs or .fvecs file, a folder of them, or a picture's URL");
     command.add_option("--name", options.label.name, "For one file (default: its name, or its path below the folder)");
     command.add_option("--name-prefix", options.name_prefix, "Put before every name, as in prints/");
     command.add_option("--folder", options.folder, "Publish the given files as a sync of this folder would")
@@ -70,6 +70,9 @@ class Commands {
         command
             .add_option("--manifest", options.manifest, "CSV of the files to publish, with their title, url and rights")
             ->check(CLI::ExistingFile);
+    command.add_option("--iiif", options.iiif, "Publish the pictures of this IIIF manifest or collection")
+        ->type_name("URL")
+        ->excludes(manifest);
     command.add_option("--encoding", options.manifest_encoding, "Of the manifest")
         ->capture_default_str()
         ->needs(manifest);
@@ -108,7 +111,9 @@ class Commands {
     SearchOptions& options = arguments_->search;
     CLI::App& command = add("search", "Find copies of a picture, or of each in a folder",
                             [](const Arguments& given) { exit_unless(search_files(given.peer, given.search)); });
-    command.add_option("PATH", options.paths, "A file, a folder, or the id of a published image")->required();
+    command
+        .add_option("PATH", options.paths, "A file, a folder, a URL, a published image's id, or - for standard input")
+        ->required();
     command.add_option("-k,--results", options.k, "The most results (default: 10)")->type_name("N");
     command.add_option("--min-score", options.min_score, "From 0 to 1")->type_name("SCORE");
     command.add_option("--region", options.region, "Only this part, in fractions of the picture")->type_name("X,Y,W,H");

@@ -25,6 +25,8 @@ struct PublishOptions {
   // The one whose sync the files that are given singly belong to.
   std::filesystem::path folder;
   std::filesystem::path manifest;
+  // The URL of a IIIF manifest or collection, in the place of `manifest`.
+  std::string iiif;
   std::string manifest_encoding = "UTF-8";
   bool is_only_encoding = false;
   bool replace = false;

@@ -124,7 +124,7 @@ std::vector<InputFile> find_input_files(std::span<const fs::path> paths, SystemF
 
 vision::Features read_image(const InputFile& file, ExtractorPool& extractors, vision::Reading reading) {
   std::error_code error;
-  const fs::file_status status = fs::status(file.path, error);
+  const fs::file_status status = fs::status(file.on_disk(), error);
   if (error || !file.problem.empty()) {
     throw Rejected("not_found", error ? error.message() : file.problem);
   }
@@ -133,25 +133,25 @@ vision::Features read_image(const InputFile& file, ExtractorPool& extractors, vi
                    fs::is_directory(status) ? "a link to a folder is not followed" : "not an ordinary file");
   }
 
-  const std::string ending = ending_of(file.path);
+  const std::string ending = ending_of(file.on_disk());
   for (const auto& [known, parse] :
        {std::pair{".npy", &parse_npy}, {".bvecs", &parse_bvecs}, {".fvecs", &parse_fvecs}}) {
     if (ending == known) {
-      ParsedDescriptors descriptors = parse(read_descriptor_file(file.path));
+      ParsedDescriptors descriptors = parse(read_descriptor_file(file.on_disk()));
       if (!descriptors) {
         reject(descriptors.failure());
       }
       return {.descriptors = std::move(*descriptors)};
     }
   }
-  if (vision::looks_like_features(read_start(file.path, vision::kFeaturesHeaderBytes))) {
-    auto parsed = vision::parse_features(read_descriptor_file(file.path));
+  if (vision::looks_like_features(read_start(file.on_disk(), vision::kFeaturesHeaderBytes))) {
+    auto parsed = vision::parse_features(read_descriptor_file(file.on_disk()));
     if (const auto* malformed = std::get_if<vision::MalformedFeatures>(&parsed)) {
       throw Rejected("bad_request", malformed->reason);
     }
     return std::get<vision::Features>(std::move(parsed));
   }
-  vision::Extraction extraction = extractors.extract_file(file.path, reading);
+  vision::Extraction extraction = extractors.extract_file(file.on_disk(), reading);
   if (const auto* refusal = std::get_if<vision::Refusal>(&extraction)) {
     reject(failure_of(*refusal));
   }

@@ -24,6 +24,10 @@ struct InputFile {
   std::string problem;
   // The name of the recycle bin or the like in which it was found, if any.
   std::string system_folder;
+  // Stands for a `path` that is a URL or standard input.
+  std::filesystem::path copy;
+
+  const std::filesystem::path& on_disk() const { return copy.empty() ? path : copy; }
 };
 
 bool has_image_ending(const std::filesystem::path& path);

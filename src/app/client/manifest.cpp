@@ -391,6 +391,10 @@ fs::path find_collection(const Manifest& manifest, const fs::path& manifest_fold
 
 }  // namespace
 
+std::string contradiction(const ManifestRow& used, const ManifestRow& other) {
+  return fmt::format("line {} says something else about \"{}\", and was used", used.line, other.file);
+}
+
 ManifestMatch match_manifest(const Manifest& manifest, const fs::path& manifest_folder,
                              std::span<const InputFile> files, std::span<const fs::path> folders) {
   using Index = std::map<std::string, std::vector<size_t>>;
@@ -476,8 +480,7 @@ ManifestMatch match_manifest(const Manifest& manifest, const fs::path& manifest_
         parts_given[fitting.front()] = parts;
       }
       if (other != nullptr && other->label != chosen->label) {
-        problem(*other,
-                fmt::format("line {} says something else about \"{}\", and was used", chosen->line, other->file));
+        problem(*other, contradiction(*chosen, *other));
       }
     }
   }

@@ -34,6 +34,9 @@ struct Manifest {
 Manifest parse_manifest(std::string_view utf8);
 Manifest read_manifest(const std::filesystem::path& path, const std::string& encoding, bool is_only_encoding = false);
 
+// Why `other` is not used.
+std::string contradiction(const ManifestRow& used, const ManifestRow& other);
+
 struct ManifestMatch {
   // For each file its row, or null.
   std::vector<const ManifestRow*> row_of_file;

@@ -4,6 +4,7 @@
 
 #include "app/client/image_commands.h"
 #include "app/client/output.h"
+#include "app/client/remote/download.h"
 #include "app/http/image_reader.h"
 #include "vision/features_format.h"
 
@@ -43,6 +44,19 @@ std::string status_of(const Json& answer) {
   return answer["partial"] == true ? "partial" : "unmatched";
 }
 
+vision::Features read_query(const InputFile& file, ExtractorPool& extractors, const vision::Reading& reading) {
+  if (file.path != "-" && !is_url(file.path.native())) {
+    return read_image(file, extractors, reading);
+  }
+  Download download;
+  if (file.path == "-") {
+    download.read_standard_input();
+  } else {
+    download.fetch(file.path);
+  }
+  return read_image({.path = download.file()}, extractors, reading);
+}
+
 Json ask(BatchWorker& worker, const InputFile& file, const SearchOptions& options, const std::string& excluded) {
   const auto id = id_in_place_of(file);
   ClientRequest request{.method = "POST",
@@ -55,7 +69,7 @@ Json ask(BatchWorker& worker, const InputFile& file, const SearchOptions& option
                                                                  {"exclude_publisher", excluded}})};
   if (!id) {
     vision::Features features =
-        read_image(file, worker.extractors, reading_for_search(options.page, options.exhaustive, options.region));
+        read_query(file, worker.extractors, reading_for_search(options.page, options.exhaustive, options.region));
     if (options.page == 0 && features.paging.pages > 1) {
       fmt::print(stderr, "note: {}: searching by page {} of {}; --page chooses another\n",
                  printable(file.path.string()), features.paging.page, features.paging.pages);

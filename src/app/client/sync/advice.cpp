@@ -143,11 +143,11 @@ class Advice {
 
   // The user's command, for this file alone. With --replace it also says yes to whatever that would doubt.
   std::string alone(const Texts* texts = nullptr, bool may_replace = true) const {
-    std::string command = "mosaic publish " + word_for(path_.starts_with('-') ? "./" + path_ : path_) +
-                          option("folder", folder_) + unless_usual("name", options_.label.name) +
-                          unless_usual("name-prefix", options_.name_prefix) +
-                          unless_usual("manifest", options_.manifest) +
-                          unless_usual("encoding", options_.manifest_encoding, PublishOptions().manifest_encoding);
+    std::string command =
+        "mosaic publish " + word_for(path_.starts_with('-') ? "./" + path_ : path_) + unless_usual("folder", folder_) +
+        unless_usual("iiif", options_.iiif) + unless_usual("name", options_.label.name) +
+        unless_usual("name-prefix", options_.name_prefix) + unless_usual("manifest", options_.manifest) +
+        unless_usual("encoding", options_.manifest_encoding, PublishOptions().manifest_encoding);
     for (size_t text = 0; text < kLabelTexts.size(); ++text) {
       const auto& [key, field] = kLabelTexts[text];
       if (const auto value = texts != nullptr && !file_.given[text] ? (*texts)[text] : options_.label.*field) {

@@ -23,10 +23,10 @@ std::string checksum_of(std::string_view rest) { return fmt::format("{:016x}", h
 
 FileContents outside_of(const InputFile& file) {
   struct stat status{};
-  stat(file.path.c_str(), &status);
-  const std::string signs = fmt::format("{} {} {} {}.{} {}.{}", fs::absolute(file.path).lexically_normal().string(),
-                                        status.st_ino, status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec,
-                                        status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
+  stat(file.on_disk().c_str(), &status);
+  const std::string signs = fmt::format(
+      "{} {} {} {}.{} {}.{}", fs::absolute(file.on_disk()).lexically_normal().string(), status.st_ino, status.st_size,
+      status.st_mtim.tv_sec, status.st_mtim.tv_nsec, status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
   return {.fingerprint = hash64(signs), .bytes = static_cast<uint64_t>(status.st_size)};
 }
 

@@ -30,8 +30,8 @@ void refuse(const std::string& reason) {
 }
 
 void require_ordinary_loss(const Selection::WholeFolder& folder, size_t orphans, size_t listings, bool is_forced) {
-  if (!folder.unreadable_part.empty()) {
-    refuse(folder.unreadable_part.string() + " cannot be read");
+  if (!folder.unreadable_part.empty() && (listings > 0 || !folder.is_of_urls)) {
+    refuse(fmt::format("not all of {} can be read", folder.unreadable_part.string()));
   }
   if (2 * orphans > listings && !is_forced) {
     refuse(fmt::format("{} of the {} from {} would go. If that is right, add --force", orphans,

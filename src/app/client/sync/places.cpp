@@ -2,6 +2,7 @@
 
 #include <sys/utsname.h>
 
+#include "app/client/remote/download.h"
 #include "runtime/hash.h"
 
 namespace mosaic::app::client::sync {
@@ -24,7 +25,13 @@ fs::path resolved(const fs::path& folder) {
 
 fs::path resolved_file(const fs::path& file) { return resolved(fs::absolute(file).parent_path()) / file.filename(); }
 
-Place place_of(const fs::path& file) { return Place{hash_on_this_machine(resolved_file(file))}; }
+fs::path from_anywhere(const fs::path& file) {
+  return is_url(file.native()) ? file : fs::absolute(file).lexically_normal();
+}
+
+Place place_of(const fs::path& file) {
+  return Place{is_url(file.native()) ? hash64(file.native()) : hash_on_this_machine(resolved_file(file))};
+}
 
 Collection collection_of(const fs::path& resolved_folder, std::string_view naming) {
   return Collection{hash64(naming, hash_on_this_machine(resolved_folder))};

@@ -12,6 +12,9 @@ std::filesystem::path resolved(const std::filesystem::path& folder);
 // The resolved folder, and the file's own name even if it is a link.
 std::filesystem::path resolved_file(const std::filesystem::path& file);
 
+// As a manifest in any folder can name it. A URL stays as it is.
+std::filesystem::path from_anywhere(const std::filesystem::path& file);
+
 Place place_of(const std::filesystem::path& file);
 // `naming` tells apart the ways in which one folder's files get their names. It is empty if they keep their paths.
 Collection collection_of(const std::filesystem::path& resolved_folder, std::string_view naming);

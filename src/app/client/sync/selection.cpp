@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "app/client/output.h"
+#include "app/client/remote/download.h"
+#include "app/client/remote/iiif.h"
 #include "app/client/sync/places.h"
 #include "app/http/text.h"
 
@@ -16,6 +18,20 @@ namespace fs = std::filesystem;
 bool is_folder(const fs::path& path) {
   std::error_code ignored;
   return fs::is_directory(path, ignored);
+}
+
+bool is_whole_folder(const fs::path& path, const PublishOptions& options) {
+  return is_folder(path) && (options.folder.empty() || resolved(options.folder) == resolved(path));
+}
+
+void require_one_file_for_a_name(const std::vector<InputFile>& inputs, const PublishOptions& options) {
+  if (!options.label.name.empty() && inputs.size() > 1) {
+    throw std::runtime_error("--name is for one file; for several use --name-prefix or --manifest");
+  }
+}
+
+Json skipped_for_want_of_a_row(const std::string& file) {
+  return {{"file", as_utf8(file)}, {"status", "skipped"}, {"message", "the manifest has no row for it"}};
 }
 
 void note_unused_columns(const Manifest& manifest) {
@@ -39,66 +55,86 @@ fs::path path_below(const fs::path& folder, const fs::path& file) {
 }  // namespace
 
 Selection::Selection(const PublishOptions& options, Batch& batch) : options_(options), naming_(options.name_prefix) {
-  find_inputs();
-  std::map<fs::path, fs::path> unreadable_parts;
-  for (size_t position = 0; position < inputs.size(); ++position) {
-    if (!inputs[position].problem.empty()) {
-      unreadable_parts[resolved(folders[position])] = inputs[position].path;
+  if (options.paths.empty() && !takes_whole_table()) {
+    throw std::runtime_error("give a file, a folder, a URL, --manifest or --iiif");
+  }
+  for (const fs::path& path : options.paths) {
+    if (is_url(path.native())) {
+      urls_.insert(path);
+    } else {
+      paths_.push_back(path);
+    }
+    if (options.deletes && !is_whole_folder(path, options)) {
+      throw std::runtime_error(printable(fmt::format("--delete takes whole folders, and {} is none", path.string())));
     }
   }
-  is_one_file_ = inputs.size() == 1 && inputs.front().path == options.paths.front();
   if (!options.label.name.empty()) {
-    if (inputs.size() > 1) {
-      throw std::runtime_error("--name is for one file; for several use --name-prefix or --manifest");
-    }
     naming_ += '\0' + options.label.name;
   }
-  if (options.manifest.empty()) {
+  if (!options.manifest.empty()) {
+    take_manifest(batch);
+  } else if (!options.iiif.empty()) {
+    take_iiif(batch);
+  } else {
+    find_inputs();
     for (size_t position = 0; position < inputs.size(); ++position) {
       files.push_back(file_for(position, nullptr));
     }
-  } else {
-    apply_manifest(batch);
+    for (const std::string& url : urls_) {
+      add_url(url, nullptr);
+    }
   }
+  require_one_file_for_a_name(inputs, options);
+  is_one_file_ = options.paths.size() == 1 && !is_folder(options.paths.front());
   note_shared_names();
-  const std::set<fs::path> given(options.paths.begin(), options.paths.end());
+  note_whole_folders();
+}
+
+void Selection::note_whole_folders() {
+  const std::set<fs::path> given(paths_.begin(), paths_.end());
   for (size_t position = 0; position < files.size(); ++position) {
-    if (!given.contains(folders[position])) {
+    if (folders[position].empty() ? !takes_whole_table() : !given.contains(folders[position])) {
       folders_in_part_.emplace(files[position].collection, folders[position]);
     }
   }
   for (const fs::path& path : given) {
-    if (is_folder(path) && (options.folder.empty() || resolved(options.folder) == resolved(path))) {
-      whole_folders_[collection_of(resolved(path), naming_)] = {path, unreadable_parts[resolved(path)]};
-    } else if (options.deletes) {
-      throw std::runtime_error(printable(fmt::format("--delete takes whole folders, and {} is none", path.string())));
+    if (is_whole_folder(path, options_)) {
+      whole_folders_[collection_of(resolved(path), naming_)] = {path, unreadable_parts_[resolved(path)]};
     }
   }
 }
 
 void Selection::find_inputs() {
-  for (const fs::path& path : options_.paths) {
+  for (const fs::path& path : paths_) {
     const fs::path own_folder = is_folder(path) ? path : path.has_parent_path() ? path.parent_path() : ".";
     for (InputFile& input : find_input_files({&path, 1})) {
       if (!options_.folder.empty()) {
         input.name = path_below(options_.folder, input.path);
       }
       folders.push_back(options_.folder.empty() ? own_folder : options_.folder);
+      if (!input.problem.empty()) {
+        unreadable_parts_[resolved(folders.back())] = input.path;
+      }
       inputs.push_back(std::move(input));
     }
   }
+  require_one_file_for_a_name(inputs, options_);
 }
 
 std::string Selection::prefixed(const std::string& name) const { return as_utf8(options_.name_prefix + name); }
 
 File Selection::file_for(size_t position, const ManifestRow* row) const {
   const InputFile& input = inputs[position];
-  const std::string& chosen = row != nullptr && !row->label.name.empty() ? row->label.name : options_.label.name;
+  const bool is_named_by_row = row != nullptr && !row->label.name.empty();
+  const std::string& chosen = is_named_by_row ? row->label.name : options_.label.name;
+  const bool is_remote = is_url(input.path.native());
   File file{.name = prefixed(chosen.empty() ? input.name : chosen),
-            .naming = chosen.empty() && options_.name_prefix.empty() ? Naming::path : Naming::option,
-            .collection = collection_of(resolved(folders[position]), naming_),
+            .naming = is_named_by_row                                                ? naming_by_rows_.value()
+                      : chosen.empty() && options_.name_prefix.empty() && !is_remote ? Naming::path
+                                                                                     : Naming::option,
+            .collection = is_remote ? collection_of_urls() : collection_of(resolved(folders[position]), naming_),
             .place = place_of(input.path),
-            .is_compressed = is_compressed_without_checksum(input.path)};
+            .is_compressed = !is_remote && is_compressed_without_checksum(input.path)};
   std::ranges::transform(kLabelTexts, file.given.begin(), [&](const auto& field) {
     const std::optional<std::string>& by_flag = options_.label.*field.second;
     const bool row_wins = row != nullptr && (!by_flag || !(row->label.*field.second).value_or("").empty());
@@ -107,28 +143,102 @@ File Selection::file_for(size_t position, const ManifestRow* row) const {
   return file;
 }
 
-void Selection::apply_manifest(Batch& batch) {
+bool Selection::takes_whole_table() const {
+  return (!options_.manifest.empty() || !options_.iiif.empty()) &&
+         (options_.paths.empty() || std::ranges::any_of(paths_, is_folder));
+}
+
+Collection Selection::collection_of_urls() const {
+  return collection_of(options_.manifest.empty() ? fs::path(options_.iiif) : resolved_file(options_.manifest), naming_);
+}
+
+void Selection::take_manifest(Batch& batch) {
   const Manifest manifest = read_manifest(options_.manifest, options_.manifest_encoding, options_.is_only_encoding);
+  note_unused_columns(manifest);
+  if (std::ranges::any_of(manifest.rows, [](const ManifestRow& row) { return !row.label.name.empty(); })) {
+    naming_by_rows_ = manifest.has_short_name_heading ? Naming::name_column : Naming::listing_name_column;
+    naming_ += std::string(2, '\0') + resolved_file(options_.manifest).string();
+  }
+  Manifest of_files{.encoding = manifest.encoding};
+  std::vector<ManifestRow> of_urls;
+  std::ranges::partition_copy(manifest.rows, std::back_inserter(of_urls), std::back_inserter(of_files.rows),
+                              [](const ManifestRow& row) { return is_url(row.file); });
+  if (options_.paths.empty() && of_urls.empty()) {
+    throw std::runtime_error("give the folder that has the manifest's files too");
+  }
+  find_inputs();
+  apply_rows(of_files, batch);
+  has_bad_rows_ |= !add_urls(of_urls, batch);
+  note_names_in(manifest);
+  if (takes_whole_table()) {
+    whole_folders_[collection_of_urls()] = {options_.manifest, has_bad_rows_ ? options_.manifest : "", true};
+  }
+  if (files.empty() && !has_bad_rows_) {
+    batch.add_rejection({.path = options_.manifest}, Rejected("bad_request", "no row is for any of these files"));
+  }
+}
+
+void Selection::take_iiif(Batch& batch) {
+  if (!paths_.empty()) {
+    throw std::runtime_error("--iiif goes with no file or folder; publish those separately");
+  }
+  IiifPictures pictures = read_iiif(options_.iiif);
+  add_urls(pictures.rows, batch);
+  if (files.empty() && pictures.problems.empty()) {
+    pictures.problems.emplace_back("it has no picture to publish");
+  }
+  for (const std::string& problem : pictures.problems) {
+    batch.add_rejection({.path = options_.iiif}, Rejected("bad_request", problem));
+  }
+  if (takes_whole_table()) {
+    whole_folders_[collection_of_urls()] = {options_.iiif, pictures.problems.empty() ? "" : options_.iiif, true};
+  }
+}
+
+bool Selection::add_urls(std::span<const ManifestRow> rows, Batch& batch) {
+  const bool takes_all = takes_whole_table();
+  std::map<std::string_view, const ManifestRow*> firsts;
+  bool agree = true;
+  for (const ManifestRow& row : rows) {
+    const ManifestRow& first = *firsts.emplace(row.file, &row).first->second;
+    if (first.label != row.label) {
+      agree = false;
+      batch.add_rejection({.path = options_.manifest},
+                          Rejected("bad_request", fmt::format("line {}: {}", row.line, contradiction(first, row))));
+    } else if (&first == &row && (takes_all || urls_.contains(row.file))) {
+      add_url(row.file, &row);
+    }
+  }
+  for (const std::string& url : urls_) {
+    if (!firsts.contains(url)) {
+      batch.add(skipped_for_want_of_a_row(url));
+    }
+  }
+  return agree;
+}
+
+void Selection::add_url(const std::string& url, const ManifestRow* row) {
+  inputs.push_back({.path = url, .name = without_secrets(url)});
+  folders.emplace_back();
+  files.push_back(file_for(files.size(), row));
+}
+
+void Selection::apply_rows(const Manifest& manifest, Batch& batch) {
   std::vector<fs::path> given_folders;
-  std::ranges::copy_if(options_.paths, std::back_inserter(given_folders), is_folder);
-  const ManifestMatch match = match_manifest(manifest, options_.manifest.parent_path(), inputs, given_folders);
+  std::ranges::copy_if(paths_, std::back_inserter(given_folders), is_folder);
+  ManifestMatch match = match_manifest(manifest, options_.manifest.parent_path(), inputs, given_folders);
+  if (options_.paths.empty() && match.problems.empty() && !manifest.rows.empty()) {
+    match.problems.push_back(
+        fmt::format("line {}: this row has no URL, so give its folder too", manifest.rows.front().line));
+  }
   for (const std::string& problem : match.problems) {
     batch.add_rejection({.path = options_.manifest}, Rejected("bad_request", problem));
   }
-  note_unused_columns(manifest);
   has_bad_rows_ = !match.problems.empty();
-  has_names_in_rows_ =
-      std::ranges::any_of(manifest.rows, [](const ManifestRow& row) { return !row.label.name.empty(); });
-  if (has_names_in_rows_) {
-    naming_ += std::string(2, '\0') + resolved_file(options_.manifest).string();
-  }
   for (size_t position = 0; position < inputs.size(); ++position) {
     const ManifestRow* row = match.row_of_file[position];
     File file = file_for(position, row);
     if (row != nullptr) {
-      if (!row->label.name.empty()) {
-        file.naming = manifest.has_short_name_heading ? Naming::name_column : Naming::listing_name_column;
-      }
       (inputs[files.size()] = inputs[position]).optional = false;
       folders[files.size()] = folders[position];
       files.push_back(std::move(file));
@@ -136,17 +246,11 @@ void Selection::apply_manifest(Batch& batch) {
     }
     unread_places_.insert(file.place);
     if (!inputs[position].optional) {
-      batch.add({{"file", as_utf8(inputs[position].path.string())},
-                 {"status", "skipped"},
-                 {"message", "the manifest has no row for it"}});
+      batch.add(skipped_for_want_of_a_row(inputs[position].path));
     }
   }
   inputs.resize(files.size());
   folders.resize(files.size());
-  note_names_in(manifest);
-  if (files.empty() && match.problems.empty()) {
-    batch.add_rejection({.path = options_.manifest}, Rejected("bad_request", "no row is for any of these files"));
-  }
 }
 
 // A name that the manifest also gives to another file stands for neither, even if that file is not given now.
@@ -188,7 +292,7 @@ void Selection::note_shared_names() {
 
 void Selection::rejoin_folder(const Holdings& holdings) {
   File& file = files.front();
-  if (!options_.folder.empty() || !options_.label.name.empty()) {
+  if (!options_.folder.empty() || !options_.label.name.empty() || folders.front().empty()) {
     return;
   }
   const bool is_named_by_path = file.naming == Naming::path || file.naming == Naming::option;
@@ -237,8 +341,8 @@ bool Selection::lacks_file_or_row_of(const Entry& entry) const {
 
 UndoRow Selection::undo_row_for(const Entry& entry) const {
   const std::string name = entry.live->name.substr(std::min(prefixed("").size(), entry.live->name.size()));
-  return {.file = fs::absolute(whole_folders_.at(entry.note->collection).path / name).lexically_normal(),
-          .name = has_names_in_rows_ ? name : "",
+  return {.file = from_anywhere(is_url(name) ? fs::path(name) : whole_folders_.at(entry.note->collection).path / name),
+          .name = naming_by_rows_ ? name : "",
           .image = entry.key.image,
           .texts = entry.live->texts};
 }
@@ -255,7 +359,7 @@ bool Selection::may_be_of_unread_file(const Entry& entry) const {
   const std::string below = name.substr(std::min(prefixed("").size(), name.size()));
   std::error_code ignored;
   // A percent sign may stand for a byte that is not UTF-8.
-  return below.find('%') != std::string::npos ||
+  return folder->second.empty() || below.find('%') != std::string::npos ||
          fs::symlink_status(folder->second / below, ignored).type() != fs::file_type::not_found;
 }
 

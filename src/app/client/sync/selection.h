@@ -14,6 +14,8 @@ class Selection {
     std::filesystem::path path;
     // Empty if all of it could be listed.
     std::filesystem::path unreadable_part;
+    // It is no folder, but the URLs of a manifest, of which there may be none.
+    bool is_of_urls = false;
   };
 
   // Reports to the batch the rows that do not fit, and the files that have none. Throws std::runtime_error if nothing
@@ -36,22 +38,36 @@ class Selection {
   // These three go together.
   std::vector<InputFile> inputs;
   std::vector<File> files;
-  // The folder of each one's collection.
+  // The folder of each one's collection. A URL has none.
   std::vector<std::filesystem::path> folders;
 
  private:
   void find_inputs();
-  void apply_manifest(Batch& batch);
+  void take_manifest(Batch& batch);
+  void take_iiif(Batch& batch);
+  void apply_rows(const Manifest& manifest, Batch& batch);
+  // Returns whether no row contradicts another.
+  bool add_urls(std::span<const ManifestRow> rows, Batch& batch);
+  void add_url(const std::string& url, const ManifestRow* row);
+  void note_whole_folders();
+  Collection collection_of_urls() const;
+  // All of its rows, and not only those of the given files.
+  bool takes_whole_table() const;
   void note_names_in(const Manifest& manifest);
   void note_shared_names();
   File file_for(size_t position, const ManifestRow* row) const;
   std::string prefixed(const std::string& name) const;
 
   const PublishOptions& options_;
+  // The given files and folders.
+  std::vector<std::filesystem::path> paths_;
+  std::set<std::string> urls_;
+  std::map<std::filesystem::path, std::filesystem::path> unreadable_parts_;
   bool is_one_file_ = false;
   std::string naming_;
   bool has_bad_rows_ = false;
-  bool has_names_in_rows_ = false;
+  // Nothing if no row has a name.
+  std::optional<Naming> naming_by_rows_;
   std::map<Collection, WholeFolder> whole_folders_;
   // The folders of which only some files were given.
   std::map<Collection, std::filesystem::path> folders_in_part_;

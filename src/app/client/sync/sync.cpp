@@ -5,9 +5,12 @@
 #include <algorithm>
 
 #include "app/client/output.h"
+#include "app/client/remote/download.h"
+#include "app/client/remote/fetcher.h"
 #include "app/client/sync/advice.h"
 #include "app/client/sync/orphans.h"
 #include "app/client/sync/outcome.h"
+#include "app/client/sync/places.h"
 #include "app/client/sync/scout.h"
 #include "app/client/sync/sender.h"
 #include "app/client/sync/undo_file.h"
@@ -77,6 +80,9 @@ class Sync {
     File& file = selection_.files[position];
     file.must_be_sent = run_.is_vouched_for();
     file.has_failed = true;
+    if (InputFile& input = selection_.inputs[position]; is_url(input.path.native())) {
+      input.copy = fetcher_.refresh(input.path, worker.extractors);
+    }
     const bool is_stranger = scout_->explore(worker, position);
     file.has_failed = false;
     if (!is_stranger) {
@@ -139,7 +145,7 @@ class Sync {
         const std::string name = file.name.substr(as_utf8(options_.name_prefix).size());
         const bool is_named_by_row = file.naming != Naming::path && file.naming != Naming::option;
         for (const Entry& entry : overwritten_by(write, file, survey_)) {
-          rows.push_back({.file = std::filesystem::absolute(selection_.inputs[write.file].path).lexically_normal(),
+          rows.push_back({.file = from_anywhere(selection_.inputs[write.file].path),
                           .name = is_named_by_row ? name : "",
                           .image = entry.key.image,
                           .texts = entry.live->texts,
@@ -274,6 +280,7 @@ class Sync {
   Batch& batch_;
   const PublishOptions& options_;
   Workers workers_;
+  Fetcher fetcher_;
   Run run_;
   Survey survey_;
   // They need the token, and a dry run does not.

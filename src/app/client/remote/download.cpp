@@ -1,0 +1,134 @@
+#include "app/client/remote/download.h"
+
+#include <fmt/core.h>
+#include <spawn.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <fstream>
+
+#include "app/client/output.h"
+#include "app/http/text.h"
+#include "app/peer/secret_files.h"
+#include "runtime/hash.h"
+
+namespace mosaic::app::client {
+namespace {
+
+constexpr size_t kMaxBytes = size_t{1} << 30;
+
+// Spreadsheets hold addresses as a browser shows them.
+std::string escaped(std::string_view url) {
+  std::string text;
+  for (const char& byte : url) {
+    const bool is_plain = static_cast<unsigned char>(byte) > ' ' && static_cast<unsigned char>(byte) < 0x7f;
+    text += is_plain ? std::string(1, byte) : percent_encode({&byte, 1});
+  }
+  return text;
+}
+
+bool run(std::vector<std::string> command) {
+  std::vector<char*> words;
+  words.reserve(command.size() + 1);
+  for (std::string& word : command) {
+    words.push_back(word.data());
+  }
+  words.push_back(nullptr);
+  pid_t child = 0;
+  if (const int error = posix_spawnp(&child, words.front(), nullptr, nullptr, words.data(), environ)) {
+    throw std::system_error(error, std::generic_category(), "cannot start " + command.front());
+  }
+  int status = -1;
+  waitpid(child, &status, 0);
+  return status == 0;
+}
+
+// Each redirect has one too.
+std::string last_head(const std::filesystem::path& file) {
+  const std::string heads = "\n" + read_trimmed(file).value_or("");
+  return heads.substr(heads.rfind("\nHTTP/") + 1);
+}
+
+}  // namespace
+
+bool is_url(std::string_view text) {
+  const std::string start = lower_case(text.substr(0, 8));
+  return start.starts_with("http://") || start == "https://";
+}
+
+std::string without_secrets(std::string_view url) {
+  url = take_until(url, "#");
+  const std::string_view scheme = take_until(url, "://");
+  std::string_view place = take_until(url, "?");
+  place.remove_prefix(place.substr(0, place.find('/')).rfind('@') + 1);
+  return fmt::format("{}://{}{}", scheme, place, url.empty() ? "" : fmt::format("?{:016x}", hash64(url)));
+}
+
+Download::Download(const std::filesystem::path& folder) {
+  std::string name = folder / "mosaic-download-XXXXXX";
+  if (mkdtemp(name.data()) == nullptr) {
+    throw std::system_error(errno, std::generic_category(), folder);
+  }
+  folder_ = name;
+}
+
+Download::~Download() {
+  std::error_code ignored;
+  std::filesystem::remove_all(folder_, ignored);
+}
+
+bool Download::fetch(const std::string& url, std::string_view conditions) {
+  std::vector<std::string> command{"curl", "--silent", "--show-error", "--fail", "--location", "--globoff"};
+  for (const auto& [option, value] :
+       std::initializer_list<std::pair<const char*, std::string>>{{"--proto", "=http,https"},
+                                                                  {"--max-filesize", std::to_string(kMaxBytes)},
+                                                                  {"--max-time", "1800"},
+                                                                  {"--connect-timeout", "30"},
+                                                                  {"--speed-time", "60"},
+                                                                  {"--retry", "2"},
+                                                                  {"--output", file()},
+                                                                  {"--dump-header", folder_ / "heads"},
+                                                                  {"--stderr", folder_ / "errors"},
+                                                                  {"--url", escaped(url)}}) {
+    command.insert(command.end(), {option, value});
+  }
+  while (!conditions.empty()) {
+    command.insert(command.end(), {"--header", std::string(take_until(conditions, "\n"))});
+  }
+  if (!run(std::move(command))) {
+    const std::string errors = read_trimmed(folder_ / "errors").value_or("");
+    throw Rejected("not_found", printable("it cannot be fetched: " + errors.substr(0, errors.find('\n'))));
+  }
+  const std::string head = last_head(folder_ / "heads");
+  return head.substr(head.find(' ') + 1, 3) != "304";
+}
+
+void Download::read_standard_input() {
+  std::ofstream output(file(), std::ios::binary);
+  std::array<char, size_t{1} << 16> piece{};
+  for (size_t total = 0; const size_t size = std::fread(piece.data(), 1, piece.size(), stdin);) {
+    total += size;
+    if (total > kMaxBytes) {
+      throw Rejected("too_large", fmt::format("it is over the limit of {} GiB", kMaxBytes >> 30));
+    }
+    output.write(piece.data(), size);
+  }
+  if (!output.flush()) {
+    throw std::runtime_error("cannot write " + file().string());
+  }
+}
+
+std::string Download::conditions() const {
+  const std::string head = last_head(folder_ / "heads");
+  std::string lines;
+  for (std::string_view rest = head; !rest.empty();) {
+    std::string_view line = take_until(rest, "\r\n");
+    if (const std::string name = lower_case(take_until(line, ":")); name == "etag" || name == "last-modified") {
+      lines += fmt::format("{}: {}\n", name == "etag" ? "If-None-Match" : "If-Modified-Since", trimmed(line));
+    }
+  }
+  return lines;
+}
+
+}  // namespace mosaic::app::client
