@@ -10,7 +10,7 @@ from local_network import Network
 from machines.machine import text_from
 from machines.meetings import Report
 
-# A peer is named as gone until its copies have been replaced.
+# In a large network a peer is named as gone only until its replacements are chosen.
 GAUGES = {"gone": "mosaic_peers_gone", "short": "mosaic_ranges_short_of_copies"}
 PERIOD_S = 1
 
@@ -53,7 +53,7 @@ class RepairWatch:
 
     def await_repair(self, patience_s: float) -> None:
         deadline = time.monotonic() + patience_s
-        while excursion(list(self._series["gone"])).get("to", 0) is None and time.monotonic() < deadline:
+        while excursion(list(self._series["short"])).get("to", 0) is None and time.monotonic() < deadline:
             time.sleep(PERIOD_S)
 
     def findings(self) -> Report:
