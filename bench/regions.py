@@ -14,6 +14,7 @@ import os
 import time
 from collections import Counter
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
@@ -96,6 +97,25 @@ def measure(network: Network, options: argparse.Namespace) -> str:
     )
 
 
+def count_fallbacks(network: Network, options: argparse.Namespace) -> str:
+    """While publishes split words, and peers leave and are replaced."""
+    first = network.peers
+    splits = first[0].status()["vocabulary"]["splits"]
+    rates = ("--searches", options.searches, "--publishes", options.publishes, "--removals", 0)
+    with ThreadPoolExecutor() as pool:
+        churn = pool.submit(network.cluster, "churn", "--percent-an-hour", options.churn, "--duration", options.seconds)
+        summary = network.load("--images", options.images, "--duration", options.seconds, *rates)
+        churn.result()
+    splits = network.peers[0].status()["vocabulary"]["splits"] - splits
+    departures = len({peer.pid for peer in first} - {peer.pid for peer in network.peers})
+    sums, search = summary["peers"]["metric_sums"], summary["search"]
+    return (
+        f"{splits} splits, {departures} departures; {search['complete_share']:.2%} complete, "
+        f"p99 {search['p99_complete_ms'] or math.inf:.1f} ms; "
+        f"{sums['mosaic_proofs_confirmed_total']:.0f} of {sums['mosaic_proofs_total']:.0f} waited for voters"
+    )
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("programs", nargs="*", type=Path, default=[local_network.PROGRAM])
@@ -111,6 +131,7 @@ def main() -> None:
     parser.add_argument("--publishes", type=float, default=0, help="a second; their cost counts as the searches'")
     parser.add_argument("--seconds", type=int, default=25)
     parser.add_argument("--adapt", action="store_true", help="let words split and ranges move for load")
+    parser.add_argument("--churn", type=float, help="percent of the peers an hour; counts fallbacks in place of costs")
     parser.add_argument("--peer-options", default="", help="further ones, for every program")
     parser.add_argument("--counter", action="append", default=[], help="a further metric to show for each search")
     options = parser.parse_args()
@@ -118,7 +139,7 @@ def main() -> None:
         parser.error("--machines must be a multiple of --regions")
     for program in options.programs * options.rounds:
         with distant_network(program.resolve(), options) as network:
-            print(f"{program}: {measure(network, options)}", flush=True)
+            print(f"{program}: {(count_fallbacks if options.churn else measure)(network, options)}", flush=True)
 
 
 if __name__ == "__main__":
