@@ -23,6 +23,8 @@ constexpr int kTimeLeftOverWait = 3;
 constexpr Duration kFarRoundTrip = 300ms;
 constexpr Duration kLeastTimeout = 700ms;
 constexpr int kPatiencesInTimeout = 4;
+// On top of that, for a holder that is alive. Repeating the search would only wait for the same voters again.
+constexpr Duration kTimeToConfirm = 2s;
 
 Duration timeout_for(ReadContext& context, const PeerInfo& peer) {
   return std::max(kLeastTimeout, kPatiencesInTimeout * context.patience(peer));
@@ -38,7 +40,8 @@ Task<bool> ReadProof::holds(Time deadline) { return run_->holds(deadline); }
 ProofRun::ProofRun(ReadContext& context)
     : context_(context),
       takes_leases_(!context.options.always_confirm && context.clocks.are_clocks_worth_asking()),
-      timer_(context.clock) {}
+      timer_(context.clock),
+      silence_(context.clock) {}
 
 void ProofRun::begin() {
   begin_stage();
@@ -239,7 +242,13 @@ void ProofRun::recheck_unproven() {
     };
     const Duration timeout = timeout_for(context_, one.peer);
     rechecks_.push_back(context_.rpc.start(one.peer.contact(), kRecheckMethod, std::move(question),
-                                           {.timeout = timeout, .expected_hold = timeout / 3}, on_reply));
+                                           {.timeout = timeout + kTimeToConfirm, .expected_hold = timeout / 3},
+                                           on_reply));
+    silent_at_ = std::max(silent_at_, context_.clock.now() + timeout);
+    silence_.set(silent_at_, [this] {
+      has_failed_ |= !std::ranges::all_of(rechecks_, &transport::Rpc::Call::was_heard);
+      end_if_settled();
+    });
   }
 }
 

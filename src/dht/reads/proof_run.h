@@ -86,6 +86,9 @@ class ProofRun : public std::enable_shared_from_this<ProofRun> {
   Timer timer_;
   std::vector<transport::Rpc::Call> rechecks_;
   size_t rechecks_passed_ = 0;
+  // When a holder that has not even acknowledged its recheck counts as dead.
+  Time silent_at_;
+  Timer silence_;
   bool has_failed_ = false;
   // Some answer has waited for voters.
   bool has_fallen_back_ = false;

@@ -223,6 +223,22 @@ TEST(ProofRules, OnlyADoubtfulHolderIsAskedAgainAndItMustHaveHeldThroughout) {
   }
 }
 
+TEST(ProofRules, ARecheckWaitsForSlowVotersButNotForADeadHolder) {
+  for (const bool is_dead : {false, true}) {
+    Stage stage({});
+    stage.freeze({3});
+    stage.network[3].voters_take = 950ms;
+    ReadProof proof(stage.network[0].reads);
+    ASSERT_TRUE(stage.read(proof, first(kHoldersOfKeys)));
+    if (is_dead) {
+      stage.network.crash(3);
+    }
+    const Time began = stage.world.now();
+    EXPECT_EQ(stage.holds(proof), !is_dead);
+    EXPECT_LT(stage.world.now() - began, 1s);
+  }
+}
+
 TEST(ProofRules, AnAskerThatLacksClocksSoonStopsWaitingForThem) {
   Stage stage({.peers = 14, .peers_in_a_region = 12});
   stage.world.host(12).clock().pause();

@@ -60,7 +60,12 @@ struct RoutingPeer : ReplicaView {
     ++confirmations;
     std::ranges::sort(keys);
     const Promise<std::vector<Key>> confirmed(clock);
-    confirmed.set(is_dropped ? std::vector<Key>() : keys);
+    const auto answer = [confirmed, granted = is_dropped ? std::vector<Key>() : keys] { confirmed.set(granted); };
+    if (voters_take > 0s) {
+      clock.schedule(clock.now() + voters_take, answer);
+    } else {
+      answer();
+    }
     return confirmed.future();
   }
   std::optional<Duration> time_to_confirm() const override { return std::nullopt; }
@@ -78,6 +83,7 @@ struct RoutingPeer : ReplicaView {
   }
 
   size_t reads_counted = 0;
+  Duration voters_take{};
   std::vector<Range> held;
   Duration read_cost{};
   // It has no voters, and believes in its lease whatever they would say.
