@@ -177,6 +177,12 @@ void ReadRun::on_timer() {
         move_on(attempt);
       }
     }
+    // Records are often asked for just before a lookup proves late.
+    for (Attempt& attempt : attempts_) {
+      if (attempt.holder && attempt.due != Time::max() && !silent_.empty()) {
+        attempt.due = std::min(attempt.due, attempt.sent + patience_for(*attempt.holder));
+      }
+    }
   }
   advance();
 }
@@ -478,6 +484,7 @@ void ReadRun::send(uint32_t index, Duration patience, bool in_volley) {
   if (in_volley) {
     attempt.volley = volleys_.size();
   } else {
+    attempt.sent = sent;
     attempt.due = sent + patience;
   }
   ++context_.counters.messages;

@@ -95,6 +95,8 @@ class ReadRun : public std::enable_shared_from_this<ReadRun> {
     uint32_t count = 0;
     // When to move on. Time::max() once that is settled, or while a volley decides it.
     Time due = Time::max();
+    // Only of a message that went alone.
+    Time sent{};
     // The index of its volley, until it is answered or late.
     std::optional<uint32_t> volley{};
     uint32_t place_in_volley = 0;
