@@ -91,8 +91,9 @@ LookupPlan list_choices(std::span<const vision::Code> codes, LookupBudget budget
     rest = rest.subspan(batch.size());
     const index::WordGuesses guesses = guess_words(batch, codes, widening_for(codes.size(), budget), vocabulary);
     for (size_t i = 0; i < batch.size(); ++i) {
+      // Chances rank descriptors well but differ too much, which would spend lookups on the best ones' faintest words.
       const auto lookup_of = [&prospect = batch[i]](const index::WordGuess& guess, Role role) {
-        return PlannedLookup{guess.word, prospect.chance * guess.weight, prospect.position, role};
+        return PlannedLookup{guess.word, std::sqrt(prospect.chance) * guess.weight, prospect.position, role};
       };
       const index::WordGuess& own = *std::ranges::find(guesses.of(i), true, &index::WordGuess::own);
       const bool is_certain = certain.size() < most_certain;

@@ -23,7 +23,7 @@ constexpr float kPlainCopyVotes = 3;
 constexpr size_t kChanceRank = 5;
 constexpr float kMostChanceVotes = 0.3F;
 constexpr float kLikelyOverChance = 2.2F;
-constexpr float kPossibleOverChance = 1.6F;
+constexpr float kPossibleOverChance = 1.2F;
 constexpr size_t kWeakPlaces = 2;
 constexpr size_t kExhaustiveWeakPlaces = 8;
 // Each weak candidate that proves to be a copy earns this many more a reading.

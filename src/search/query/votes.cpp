@@ -29,6 +29,8 @@ constexpr float kSharedVote = 0.5F;
 // Up to three hits agree on a placement by chance.
 constexpr uint32_t kChanceAgreement = 3;
 constexpr float kAgreeingVote = 0.5F;
+// The images with several votes share this. Among millions, chance seldom brings one back twice, however faintly.
+constexpr float kVoteForRecurring = 0.3F;
 
 struct Vote {
   dht::Key image{};
@@ -154,6 +156,7 @@ std::vector<Candidate> count_votes(std::span<const Findings> findings, std::span
   std::vector<Vote> votes = collect_votes(findings);
   std::vector<Candidate> candidates;
   candidates.reserve(votes.size());
+  std::vector<Candidate> recurring;
   for (auto first = votes.begin(), end = first; first != votes.end(); first = end) {
     Candidate candidate{.image = first->image};
     end = std::find_if(first, votes.end(), [&](const Vote& vote) { return vote.image != candidate.image; });
@@ -163,10 +166,12 @@ std::vector<Candidate> count_votes(std::span<const Findings> findings, std::span
       candidate.votes += vote.weight;
     }
     candidate.votes += votes_for_agreement(counted, keypoints);
-    if (candidate.votes >= least_votes) {
-      candidates.push_back(candidate);
-    }
+    (counted.size() > 1 ? recurring : candidates).push_back(candidate);
   }
+  for (const Candidate& candidate : recurring) {
+    candidates.emplace_back(candidate).votes += kVoteForRecurring / static_cast<float>(recurring.size());
+  }
+  std::erase_if(candidates, [least_votes](const Candidate& candidate) { return candidate.votes < least_votes; });
   boost::sort::pdqsort_branchless(candidates.begin(), candidates.end(), [](const Candidate& a, const Candidate& b) {
     return a.votes == b.votes ? a.image < b.image : a.votes > b.votes;
   });

@@ -43,7 +43,7 @@ struct Candidate {
   dht::Key image{};
   // The sum of its hits' squared distinction. Chance seldom gives 0.7.
   float distinct_votes = 0;
-  // Also counts, at a discount, close hits that other images share, and hits whose keypoints agree.
+  // Also counts, at a discount, close hits that other images share, hits whose keypoints agree, and having several.
   float votes = 0;
 };
 

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 namespace mosaic::search {
 namespace {
 
@@ -17,11 +19,28 @@ Findings findings(uint16_t descriptor, const std::vector<storage::Hit>& hits) {
 
 TEST(Votes, AHitCountsByHowFarItStandsOutFromTheLast) {
   const std::vector all = {findings(0, {hit(1, 0, 100), hit(2, 0, 390), hit(3, 0, 400)}),
-                           findings(1, {hit(4, 0, 380), hit(2, 1, 390), hit(5, 0, 400)})};
+                           findings(1, {hit(4, 0, 380), hit(6, 1, 390), hit(5, 0, 400)})};
   const std::vector<Candidate> candidates = count_votes(all, {}, 0.2F);
   ASSERT_EQ(candidates.size(), 1);
   EXPECT_EQ(candidates[0].image, dht::Key{1});
   EXPECT_FLOAT_EQ(candidates[0].votes, 0.75F * 0.75F);
+}
+
+TEST(Votes, TwoFaintHitsCountWhereFewOtherImagesRecur) {
+  std::vector<Findings> all;
+  const auto add_recurring = [&all](uint64_t image) {
+    for (const uint16_t ordinal : {0, 1}) {
+      const auto descriptor = static_cast<uint16_t>(all.size());
+      all.push_back(findings(
+          descriptor, {hit(image, ordinal, 390), hit(100 + descriptor, 0, 395), hit(200 + descriptor, 0, 400)}));
+    }
+  };
+  add_recurring(1);
+  const std::vector<Candidate> candidates = count_votes(all, {}, 0.2F);
+  ASSERT_EQ(candidates.size(), 1);
+  EXPECT_EQ(candidates[0].image, dht::Key{1});
+  std::ranges::for_each(std::array{2, 3, 4, 5}, add_recurring);
+  EXPECT_TRUE(count_votes(all, {}, 0.2F).empty());
 }
 
 TEST(Votes, AStoredDescriptorVotesOnce) {
