@@ -32,7 +32,9 @@ The targets are 1.5 at 64 peers and 2 at 1,000, within two minutes of a change.
   7-10 ms while it moved. The smoothed rate outlived the burst. A word must now still be asked for, for a time that grows with its
   length, at a holder that is really above the mean.
 
-## A split under churn: `split_under_churn.py`
+## A split under churn
+
+This was `split_under_churn.py`, which [a slice of the full size](slice.md) has replaced.
 
 16 peers and one list of 20.1 million postings, under 200 searches and 10 publishes a second. Its first two holders are
 killed at 30% of the copy, and a successor's holder at 60%.

@@ -23,6 +23,7 @@ struct Options {
   std::filesystem::path work;
   std::filesystem::path photographs;
   std::filesystem::path slice;
+  std::optional<size_t> slice_length;
   std::string name = "outcomes";
   double images = kFullImages;
   size_t peers = 60'000;
@@ -112,7 +113,13 @@ class Trial {
     report_searches(&density);
   }
 
-  void write_slice() const { bench::write_slice(setting_, chosen_samples(), growth(), probes_, options_.slice); }
+  void write_slice() const {
+    std::vector<size_t> lengths;
+    for (const WordSample& sample : chosen_samples()) {
+      lengths.push_back(options_.slice_length.value_or(std::lround(growth() * static_cast<double>(sample.postings))));
+    }
+    bench::write_slice(setting_, chosen_samples(), lengths, probes_, options_.slice);
+  }
 
  private:
   double growth() const { return options_.images / static_cast<double>(streamed_); }
@@ -228,6 +235,7 @@ int main(int argc, char** argv) try {
   app.add_option("--strangers", options.strangers, "The most that are streamed")->check(CLI::Range(10'000, 50'000'000));
   app.add_option("--lists", options.lists, "Built at full length. Each takes seconds, and 2 GB for each thread");
   app.add_option("--slice", options.slice, "Only write those lists to this folder, for slice.py. Take a few");
+  app.add_option("--slice-length", options.slice_length, "Postings in each of them, instead of what --images gives");
   app.add_option("--bend", options.assumptions.bend, "0 assumes that strangers keep coming nearer as fast as so far");
   app.add_flag("--by-distance", options.assumptions.by_distance, "Pairs fare alike if they are as far apart");
   app.add_option("--threads", options.threads)->check(CLI::PositiveNumber);

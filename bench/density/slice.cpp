@@ -48,14 +48,14 @@ vision::Descriptor descriptor_of(const vision::Code& code, const Probe& moved_li
 
 }  // namespace
 
-void write_slice(const Setting& setting, std::span<const WordSample> samples, double growth,
+void write_slice(const Setting& setting, std::span<const WordSample> samples, std::span<const size_t> lengths,
                  std::span<const Probe> probes, const std::filesystem::path& folder) {
   std::filesystem::create_directories(folder);
   std::ofstream(folder / "seed.words", std::ios::binary) << index::export_vocabulary(setting.vocabulary);
 
   Codes codes;
-  for (const WordSample& sample : samples) {
-    add_residents(setting, sample, static_cast<size_t>(growth * static_cast<double>(sample.postings)), codes);
+  for (size_t i = 0; i < samples.size(); ++i) {
+    add_residents(setting, samples[i], lengths[i], codes);
   }
   std::mt19937_64 random(codes.size());
   std::ranges::shuffle(codes, random);
