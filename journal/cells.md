@@ -94,3 +94,5 @@ The curve is concave, so more lookups at low effort beat fewer at high effort un
 The work is flat, but the time is not: ten times the data misses the caches more. The aim of 3 µs is missed at full
 size. A tree has at most about 44,000 leaves and a segment 2 million postings, to bound memory, so lists beyond
 3 million get slowly dearer. Words therefore split at 4 million, however full the peers are.
+
+Among hundreds of millions of images a fixed effort is too little, and placing by a wider search does pay. See [density.md](density.md).
