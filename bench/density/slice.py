@@ -5,6 +5,7 @@ The peers have the vocabulary of 60,000, and a few words as long as among 400 mi
 """
 
 import argparse
+import math
 import shutil
 import sys
 import time
@@ -87,7 +88,7 @@ class Trial:
         def reached() -> bool:
             return any(word["handover"]["progress"] >= progress for word in words(self.clients[0])["handovers"])
 
-        wait_for(reached, f"{progress:.0%} of the list to be copied", self.args.split_seconds)
+        wait_for(reached, f"{progress:.0%} of the list to be copied", 600)
         for peer in peers:
             peer.kill()
         for peer in peers:
@@ -99,10 +100,11 @@ class Trial:
         holders = [peers[address] for address in self.longest_words()[0]["holders"]]
         self.clients = [peer for peer in peers.values() if peer not in holders][:3]
         with ThreadPoolExecutor() as pool:
+            last = self.images + LAST_STRAWS + STRAWS_A_SECOND * self.args.split_seconds
+            adding = pool.submit(self.load, "preload", "--from", self.images, "--rate", STRAWS_A_SECOND, images=last)
+            wait_for(lambda: self.longest_words()[0]["postings"] >= self.args.split_at, "the last straw")
             began = time.monotonic()
             searching = pool.submit(self.search, self.args.split_seconds)
-            last = self.images + STRAWS_A_SECOND * self.args.split_seconds
-            adding = pool.submit(self.load, "preload", "--from", self.images, "--rate", STRAWS_A_SECOND, images=last)
             self.lose(holders[:2], 0.3)
             heirs = [peers[address] for word in self.longest_words()[1:] for address in word["holders"]]
             self.lose([next(peer for peer in heirs if peer not in self.clients + holders)], 0.6)
@@ -111,6 +113,7 @@ class Trial:
             adding.result()
             report_waits("splitting", searching.result())
         self.images = last
+        report_waits("afterwards", self.search(self.args.calm_seconds))
         self.network.cluster("up")
 
     def check(self) -> None:
@@ -125,7 +128,7 @@ class Trial:
 
 def report_waits(name: str, run: Any) -> None:
     waits = run["search"]
-    print(f"{name}: p50 {waits['p50_ms']} ms, p99 {waits['p99_complete_ms']} ms")
+    print(f"{name}: p50 {waits['p50_ms']:.1f} ms, p99 {waits['p99_complete_ms'] or math.inf:.1f} ms")
     print(f"  {waits['complete']} of {waits['sent']} complete")
     print("  slowest by second:", *(round(second["search"]["p99_ms"] or 0) for second in run["timeline"]))
 
@@ -138,7 +141,7 @@ def main() -> None:
     parser.add_argument("--queries", type=int, default=1000, help="of each kind, for recall and for the check")
     parser.add_argument("--split-at", type=int, help="postings; the slice needs a word with a tenth more")
     parser.add_argument("--calm-seconds", type=int, default=30)
-    parser.add_argument("--split-seconds", type=int, default=80, help="of load once the split is due")
+    parser.add_argument("--split-seconds", type=int, default=55, help="of load: as long as the split takes")
     args = parser.parse_args()
 
     options = ["--split-at", args.split_at, "--no-adapt"] if args.split_at else ["--freeze-vocabulary"]

@@ -31,8 +31,8 @@ TEST(Votes, TwoFaintHitsCountWhereFewOtherImagesRecur) {
   const auto add_recurring = [&all](uint64_t image) {
     for (const uint16_t ordinal : {0, 1}) {
       const auto descriptor = static_cast<uint16_t>(all.size());
-      all.push_back(findings(
-          descriptor, {hit(image, ordinal, 390), hit(100 + descriptor, 0, 395), hit(200 + descriptor, 0, 400)}));
+      all.push_back(findings(descriptor,
+                             {hit(image, ordinal, 390), hit(100 + descriptor, 0, 395), hit(200 + descriptor, 0, 400)}));
     }
   };
   add_recurring(1);
