@@ -3,8 +3,7 @@
 #include <map>
 #include <string>
 
-#include "search/image_id.h"
-#include "search/publisher_key.h"
+#include "search/records/record.h"
 
 namespace mosaic::search {
 
@@ -15,6 +14,13 @@ struct Blocks {
 
   bool hide(ImageId image, const PublisherId& publisher) const {
     return images.contains(image) || publishers.contains(publisher);
+  }
+  // Takes out the blocked listings. Of a crowded image, others may follow even if none is left.
+  void apply_to(Record& record) const {
+    if (images.contains(record.id)) {
+      record = {};
+    }
+    std::erase_if(record.listings, [this](const Listing& listing) { return publishers.contains(listing.publisher); });
   }
 };
 

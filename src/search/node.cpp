@@ -46,7 +46,6 @@ struct Node::Parts {
     sweeping.spawn(sweep_leftovers(&runtime.clock, &dht, &store, &index));
   }
 
-  bool hides(ImageId id, const PublisherId& by) const { return blocks != nullptr && blocks->hide(id, by); }
   // A holder that is left to choose may choose a blocked publisher's, which it has yet to erase.
   std::vector<std::optional<PublisherId>> other_sources_of_thumbnail(const Record& record) const {
     constexpr size_t kMostTried = 8;
@@ -133,12 +132,13 @@ Task<Outcome<Record>> Node::get_live(RecordQuery query, Time deadline) {
   if (!record) {
     co_return Failure{Failure::Kind::busy, "no holder of the image's record answered; try again"};
   }
-  std::erase_if(record->listings, [&](const Listing& listing) { return parts_->hides(id, listing.publisher); });
-  if (query.publisher && parts_->hides(id, *query.publisher)) {
-    record->thumbnail.clear();
+  if (const Blocks* blocks = parts_->blocks) {
+    blocks->apply_to(*record);
+    if (query.publisher && blocks->publishers.contains(*query.publisher)) {
+      record->thumbnail.clear();
+    }
   }
-  // A blocked publisher may fill a whole page.
-  if (!record->live() && (record->next.empty() || parts_->blocks->images.contains(id))) {
+  if (!record->live() && !record->has_more_publishers && record->next.empty()) {
     co_return Failure{Failure::Kind::not_found, "no image with the id " + id.text() + " is published"};
   }
   co_return std::move(*record);

@@ -42,10 +42,10 @@ struct SearchOptions {
   const Blocks* blocks = nullptr;
 
   void drop_excluded_listings(Record& record) const {
-    std::erase_if(record.listings, [&](const Listing& listing) {
-      return listing.publisher == exclude_publisher ||
-             (blocks != nullptr && blocks->hide(record.id, listing.publisher));
-    });
+    if (blocks != nullptr) {
+      blocks->apply_to(record);
+    }
+    std::erase_if(record.listings, [this](const Listing& listing) { return listing.publisher == exclude_publisher; });
   }
 };
 

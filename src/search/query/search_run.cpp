@@ -269,7 +269,7 @@ Standing SearchRun::take_record(dht::Key image, std::optional<Record> record) {
     return Standing::removed;
   }
   options_.drop_excluded_listings(*record);
-  if (!record->live()) {
+  if (!record->live() && !record->has_more_publishers) {
     return Standing::excluded;
   }
   if (const bool lacks_the_sample = record->body.codes.empty() && image != query_.id.key; lacks_the_sample) {

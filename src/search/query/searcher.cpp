@@ -216,6 +216,7 @@ Task<> Searcher::show_all_publishers(SearchAnswer* answer, const SearchOptions* 
       answer->unverified += record.has_more_publishers ? 1 : 0;
     }
   }
+  std::erase_if(answer->results, [](const SearchResult& result) { return !result.record.live(); });
 }
 
 Task<Outcome<QueryImage>> Searcher::read_stored(ImageId id, const Attempt* attempt) {
@@ -226,7 +227,7 @@ Task<Outcome<QueryImage>> Searcher::read_stored(ImageId id, const Attempt* attem
                       .message = "no peer that holds this image answered in time; try again"};
   }
   SearchOptions{.blocks = blocks_}.drop_excluded_listings(*record);
-  if (!record->live() || record->body.codes.empty()) {
+  if ((!record->live() && !record->has_more_publishers) || record->body.codes.empty()) {
     co_return Failure{.kind = Failure::Kind::not_found, .message = fmt::format("no image has the id {}", id.text())};
   }
   co_return QueryImage{.id = id, .body = std::move(record->body), .width = record->width, .height = record->height};

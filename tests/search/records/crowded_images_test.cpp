@@ -130,6 +130,22 @@ TEST_F(CrowdedImages, ASearchShowsEveryPublisherOnce) {
   EXPECT_EQ(search(ours().id()).results.at(0).record.listings.size(), kKeys);
 }
 
+TEST_F(CrowdedImages, ABlockedCrowdHidesNoLaterPublisher) {
+  ASSERT_NO_FATAL_FAILURE(crowd());
+  Blocks blocks;
+  for (const SearchAnswer all = search(); const Listing& listing : all.results.at(0).record.listings) {
+    blocks.publishers[listing.publisher] = "adverts";
+  }
+  Node& node = network.node(kOurs);
+  Searcher searcher(world.host(kOurs).runtime(), node.dht().admission(), node.dht().directory(), node.dht().reads(),
+                    node.index(), node.records(), &blocks);
+  EXPECT_TRUE(world.run(searcher.search({image, {}}))->results.empty());
+  ASSERT_TRUE(network.publish(kOurs, image, {.name = "mine"}));
+  const Record shown = world.run(searcher.search({image, {}}))->results.at(0).record;
+  EXPECT_EQ(shown.listings.size(), 1);
+  EXPECT_EQ(ours_among(shown), 1);
+}
+
 TEST_F(CrowdedImages, AnswersSayIfThereAreTooManyToShowOrToCount) {
   url = advert;
   ASSERT_NO_FATAL_FAILURE(crowd(2 * kKeys));
