@@ -31,9 +31,10 @@ mosaic_layer(vision runtime)
 mosaic_layer(storage dht vision)
 mosaic_layer(index storage)
 mosaic_layer(search index)
-mosaic_layer(app search)
+mosaic_layer(members search)
+mosaic_layer(app members)
 mosaic_layer(tools app)
-mosaic_profile(runtime transport dht vision storage index search app)
+mosaic_profile(runtime transport dht vision storage index search members app)
 
 # Programs, tests and packaging: one file each.
 file(GLOB target_files CONFIGURE_DEPENDS cmake/targets/*.cmake)

@@ -3,4 +3,4 @@ add_executable(mosaic-later src/main.cpp tests/levels/later_release.cpp)
 target_link_libraries(mosaic-later PRIVATE mosaic_tools)
 
 add_executable(level-samples tests/levels/samples.cpp)
-target_link_libraries(level-samples PRIVATE mosaic_search)
+target_link_libraries(level-samples PRIVATE mosaic_members)

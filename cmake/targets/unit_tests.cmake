@@ -3,7 +3,7 @@ enable_testing()
 
 # tests/LAYER becomes the program LAYER_tests. A layer's tests may use the helpers in the folders of lower layers
 # only through their headers.
-foreach(layer runtime transport dht vision storage index search app tools)
+foreach(layer runtime transport dht vision storage index search members app tools)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS tests/${layer}/*.cpp)
   if(sources)
     add_executable(${layer}_tests ${sources})

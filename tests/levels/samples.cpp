@@ -7,6 +7,7 @@
 #include "dht/reads/read_server.h"
 #include "index/postings/filing.h"
 #include "index/postings/lookup_wire.h"
+#include "members/roll.h"
 #include "runtime/simulated/world.h"
 #include "search/records/objection.h"
 #include "transport/frame.h"
@@ -110,13 +111,24 @@ void print_entries() {
   print("filing", Objection{.kind = Objection::Kind::filing_stays, .filing = filing}.reason());
 }
 
+void print_members() {
+  using namespace members;
+  const Card card = Card{{1}, {{2}}, {3}, Role::publish}.signed_by(root_key_of({4}));
+  print("card", bytes_of(card));
+  print("guest-key", bytes_of(guest_secret({5}, incarnation_of(card, 6))));
+  print("sighting", bytes_of(Sighting{card.standing(), dht::PeerId{7}, 8, 9, Role::search, 1, 10}));
+  print("dismissed", bytes_of(Dismissed{card.standing(), dht::PeerId{7}}));
+  print("first-order", first_order(root_key_of({4}), SigningKey({11})).bytes());
+}
+
 }  // namespace
 }  // namespace mosaic
 
-int main() {
+int main() {  // NOLINT(bugprone-exception-escape)
   fmt::print("{} {}\n", mosaic::dht::Release().lowest, mosaic::dht::Release().highest);
   mosaic::print_datagram();
   mosaic::print_facts();
   mosaic::print_lookups();
   mosaic::print_entries();
+  mosaic::print_members();
 }

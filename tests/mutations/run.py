@@ -25,6 +25,7 @@ TEST_PROGRAMS = [
     "search_tests",
     "index_tests",
     "storage_tests",
+    "members_tests",
     "app_tests",
     "transport_tests",
 ]

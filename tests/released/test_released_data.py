@@ -1,13 +1,14 @@
 """What each release stored opens whole in this build."""
 
 import json
+import subprocess
 import tarfile
 from pathlib import Path
 
 import pytest
 from fixture import DESCRIPTORS, IN_LOG, REMOVED_IN_FILES, REMOVED_IN_LOG, features_of, label_of, thumbnail_of
 
-from local_network import Network, mosaic, running_network
+from local_network import PROGRAM, Network, first_port, mosaic, running_network, wait_for
 from mosaic_client import Client
 
 REMOVED = {*REMOVED_IN_FILES, *REMOVED_IN_LOG}
@@ -66,3 +67,22 @@ def test_released_folders_open_whole_and_take_more(network):
     network.cluster("down")
     network.cluster("up")
     assert_whole(network, ids)
+
+
+@pytest.mark.parametrize("network", ["0.1.0", "96fc6b6"], indirect=True)
+def test_a_released_network_gets_a_steward_and_its_invite_works_until_the_first_expulsion(network):
+    first, _, expelled = network.peers
+    network.cluster("add", "--peers", 1)
+    network.settle()
+    assert first.ask("members")["stewards"] == []
+    done = first.run("expel", expelled.status()["id"], "--steward-key", network.folder / "steward.key")
+    assert "had no steward" in done.stderr
+    wait_for(lambda: not expelled.is_running(), "the expelled peer to end")
+    network.cluster("down")
+    network.cluster("up")
+    assert_whole(network, json.loads((network.folder / "facts.json").read_text())["ids"])
+
+    command = [PROGRAM, "peer", "--data", network.folder / "late", "--join", first.data.with_suffix(".invite")]
+    command += ["--client-only", "--http", f"127.0.0.2:{first_port()}", "--token-file", network.folder / "token"]
+    command += ["--publisher-key", network.folder / "publisher.key"]
+    assert "invite has ended" in subprocess.run(command, capture_output=True, text=True, timeout=20).stderr

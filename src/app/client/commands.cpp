@@ -5,6 +5,7 @@
 #include "app/client/backup_commands.h"
 #include "app/client/copies/copies.h"
 #include "app/client/image_commands.h"
+#include "app/client/member_commands.h"
 #include "app/client/network_commands.h"
 #include "app/client/output.h"
 
@@ -197,7 +198,7 @@ class Commands {
     add("upgrade", "Show how far an upgrade has come, and which peers are behind", [](const Arguments& given) {
       show_upgrade(given.peer, given.open_now);
     }).add_flag("--now", arguments_->open_now, "Open the next level without the hour in which peers can go back");
-    add("invite", "Print an invite for a new peer", [](const Arguments& given) { show_invite(given.peer); });
+    add_member_commands(program_, add_to);
     add("leave", "Make a peer hand over its data and stop", [](const Arguments& given) { request_leave(given.peer); });
     add("recover", "Rebuild the ranges that have lost their quorum for good",
         [](const Arguments& given) { request_recovery(given.peer); })
@@ -208,7 +209,15 @@ class Commands {
 
  private:
   CLI::App& add(const char* name, const char* description, void (*run)(const Arguments&)) {
-    CLI::App& command = *program_.add_subcommand(name, description);
+    return add_to(program_, name, description, [arguments = arguments_, run](const PeerOptions& peer) {
+      arguments->peer = peer;
+      run(*arguments);
+    });
+  }
+
+  static CLI::App& add_to(CLI::App& parent, const char* name, const char* description,
+                          std::function<void(const PeerOptions&)> run) {
+    CLI::App& command = *parent.add_subcommand(name, description);
     // Each command has its own, since CLI11 also reads the environment into the commands that were not given.
     const auto options = std::make_shared<PeerOptions>();
     PeerOptions& peer = *options;
@@ -220,14 +229,13 @@ class Commands {
     command.add_option("--patience", peer.patience_s, "Seconds for which to try again while the network is busy")
         ->check(CLI::Range(0.0, 1e6).description(""))
         ->capture_default_str();
-    command.callback([arguments = arguments_, options, run] {
-      arguments->peer = *options;
+    command.callback([options, run = std::move(run)] {
       try {
-        run(*arguments);
+        run(*options);
       } catch (const CLI::RuntimeError&) {
         throw;
       } catch (const std::exception& error) {
-        if (arguments->peer.json) {
+        if (options->json) {
           print_json(describe_error(error));
         }
         throw;

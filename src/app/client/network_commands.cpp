@@ -159,11 +159,6 @@ void show_upgrade(const PeerOptions& peer, bool open_now) {
   print_answer(peer, upgrade, describe_upgrade(upgrade));
 }
 
-void show_invite(const PeerOptions& peer) {
-  const Json answer = PeerClient(peer).call(operation("/v1/invite"), "invite");
-  print_answer(peer, answer, shown(answer.at("invite")) + "\n");
-}
-
 void request_leave(const PeerOptions& peer) {
   print_answer(peer, PeerClient(peer).call(operation("/v1/leave"), "left"),
                "The peer has handed over all that it held, and is stopping.\n");

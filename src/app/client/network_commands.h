@@ -17,7 +17,6 @@ struct WordsOptions {
 void show_status(const PeerOptions& peer, bool with_ranges);
 void show_words(const PeerOptions& peer, const WordsOptions& options);
 void show_upgrade(const PeerOptions& peer, bool open_now);
-void show_invite(const PeerOptions& peer);
 void request_leave(const PeerOptions& peer);
 void request_recovery(const PeerOptions& peer);
 

@@ -51,7 +51,7 @@ PeerClient::PeerClient(const PeerOptions& options, const Progress* progress)
     : options_(options),
       progress_(progress),
       url_(PeerUrl::parse(options.url)),
-      http_(users_token(is_this_machine(url_.address))) {}
+      http_(options.token.empty() ? users_token(is_this_machine(url_.address)) : options.token) {}
 
 bool PeerClient::answers() {
   return http_.fetch_now(url_, readiness_request()).failure == ClientResponse::Failure::none;

@@ -37,6 +37,8 @@ struct PeerOptions {
   // For how long `busy` is tried again.
   double patience_s = 60;
   bool json = false;
+  // Empty for the user's.
+  std::string token{};
 };
 
 // One that has no value is not sent.

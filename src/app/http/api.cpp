@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "app/http/member_routes.h"
 #include "app/web/assets.h"
 #include "dht/directory/directory.h"
 #include "search/records/write_failures.h"
@@ -19,7 +20,7 @@ constexpr Duration kReadTime = 5s;
 constexpr Duration kWriteTime = search::Publisher::kTimeLimit;
 constexpr Duration kOperationTime = 10min;
 
-enum class Body : uint8_t { none, archive, image, notes, vocabulary };
+enum class Body : uint8_t { none, archive, image, notes, order, vocabulary };
 
 struct Route {
   std::string_view method;
@@ -162,9 +163,29 @@ constexpr std::array kRoutes = {
     Route{.method = "POST",
           .path = "/v1/invite",
           .handler = make_invite,
-          .parameters = "",
+          .parameters = "uses expires_in_s role",
           .needs_token = true,
           .needs_network = false},
+    Route{.method = "GET",
+          .path = "/v1/members",
+          .handler = list_members,
+          .parameters = "from",
+          .needs_token = true,
+          .most_at_once = 4},
+    Route{.method = "GET", .path = "/v1/blocks", .handler = list_blocks, .parameters = "", .most_at_once = 4},
+    Route{.method = "POST",
+          .path = "/v1/orders/draft",
+          .handler = draft_order,
+          .parameters = "",
+          .needs_token = true,
+          .body = Body::order,
+          .most_at_once = 2},
+    Route{.method = "POST",
+          .path = "/v1/orders",
+          .handler = submit_order,
+          .time_limit = search::kMaxSearchTime,
+          .needs_token = true,
+          .body = Body::order},
     Route{
         .method = "GET", .path = "/v1/upgrade", .handler = get_upgrade, .parameters = "from limit", .most_at_once = 4},
     Route{.method = "POST", .path = "/v1/upgrade", .handler = open_next_level, .needs_token = true},
@@ -263,6 +284,8 @@ Outcome<BodyLimit> Api::screen(HttpRequest& request) {
       return BodyLimit{kMaxNotesBytes, "; send fewer notes at once"};
     case Body::archive:
       return BodyLimit{size_t{1} << 20, " for an archive; `mosaic restore` sends a larger one in pieces"};
+    case Body::order:
+      return BodyLimit{size_t{3} << 20, " for an order"};
     case Body::vocabulary:
       return BodyLimit{kMaxVocabularyBytes, " for a vocabulary"};
     case Body::none:
@@ -330,6 +353,9 @@ Reply Api::dispatch(HttpRequest request) {
     call.id = *id;
   }
   if (route.changes_something()) {
+    if (std::optional<Failure> failure = route.handler != leave_network ? refuse_searcher(site_) : std::nullopt) {
+      co_return *failure;
+    }
     const Outcome<Time> not_after = clock_.parse_limit(request.not_after);
     if (!not_after) {
       co_return not_after.failure();
@@ -364,6 +390,10 @@ Reply Api::dispatch(HttpRequest request) {
   }
   if (route.needs_network && !site_.node.dht().directory().has_routes()) {
     co_return Failure{Failure::Kind::busy, "this peer has not found its network yet; /v1/status says why"};
+  }
+  if (route.needs_network && !route.changes_something() && !has_heard_orders(site_) &&
+      !co_await hears_orders_by(&site_, call.deadline())) {
+    co_return Failure{Failure::Kind::busy, "this peer has yet to hear from its network; /v1/status says why"};
   }
   // A client in a hurry can be answered busy by a network that is well.
   const bool tells_of_health = route.body == Body::image && call.time_limit >= route.time_limit;

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "app/http/json.h"
-#include "app/http/routes.h"
+#include "app/http/member_routes.h"
 #include "app/http/text.h"
 #include "search/hex.h"
 
@@ -166,6 +166,9 @@ Reply publish_image(Call call) {
   if (replace && edit.name.empty()) {
     co_return bad_request("a replacement needs a name, to tell which earlier listings this one replaces");
   }
+  if (std::optional<Failure> failure = refuse_if_blocked(call)) {
+    co_return *failure;
+  }
   if (!call.site.thumbnails) {
     edit.withdraws_thumbnail = true;
   }
@@ -196,6 +199,9 @@ Reply edit_listing(Call call) {
   search::ListingEdit edit = read_edit(call.parameters);
   if (call.parameters.failure()) {
     co_return *call.parameters.failure();
+  }
+  if (std::optional<Failure> failure = refuse_if_blocked(call)) {
+    co_return *failure;
   }
   const auto published = co_await call.site.node.publisher().amend(call.id, std::move(edit), call.write_limit());
   if (!published) {
@@ -414,7 +420,12 @@ Reply list_listings(Call call) {
     co_return page.failure();
   }
   Json listings = Json::array();
+  // A publisher still sees its own, so that it can remove them.
+  const bool is_own = query.publisher == call.site.node.publisher().id();
   for (const search::CatalogueItem& item : page->items) {
+    if (!is_own && call.site.options.blocks->hide(item.id, query.publisher)) {
+      continue;
+    }
     Json& object = listings.emplace_back();
     object["id"] = item.id.text();
     add_label(object, item.label);

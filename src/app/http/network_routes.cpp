@@ -1,8 +1,6 @@
-#include <charconv>
-
 #include "app/http/json.h"
-#include "app/http/routes.h"
-#include "app/peer/invite.h"
+#include "app/http/member_routes.h"
+#include "app/http/peer_id.h"
 #include "dht/consensus/lineage.h"
 #include "dht/directory/directory.h"
 #include "dht/upgrade/gate.h"
@@ -17,14 +15,6 @@ constexpr size_t kUsualPeersListed = 64;
 constexpr size_t kMaxPeersListed = 256;
 constexpr size_t kUsualWordsListed = 10;
 constexpr size_t kMaxWordsListed = 100;
-// With this peer's own, enough that an invite outlives the departure of several.
-constexpr size_t kOtherInviteContacts = 4;
-
-std::optional<dht::PeerId> parse_peer_id(std::string_view text) {
-  uint64_t id = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), id, 16);
-  return error == std::errc() && end == text.data() + text.size() ? std::optional(dht::PeerId{id}) : std::nullopt;
-}
 
 Task<Json> describe_peer(Site* site, dht::Directory::ListedPeer peer) {
   const dht::PeerRow* row = site->node.dht().directory().peers().find(peer.info.id);
@@ -157,6 +147,9 @@ Reply export_words(Call call) {
 }
 
 Reply import_words(Call call) {
+  if (std::optional<Failure> failure = refuse_guest(call.site)) {
+    co_return *failure;
+  }
   std::vector<index::Plan> plans;
   if (!index::read_vocabulary_file(call.body, [&](index::Plan plan) { plans.push_back(std::move(plan)); })) {
     co_return bad_request("this is not a whole vocabulary file; make one with `mosaic words --export`");
@@ -169,32 +162,6 @@ Reply import_words(Call call) {
     co_return Failure{Failure::Kind::busy, "some of the words' holders did not answer in time; it is safe to repeat"};
   }
   co_return saved_response({{"retirements", count}});
-}
-
-Reply make_invite(Call call) {
-  const search::NodeOptions& options = call.site.options;
-  Invite invite{.secret = options.secret};
-  if (!options.dht.client_only) {
-    invite.contacts.push_back(options.address);
-  }
-  // Only those that answer. After a recovery the directory still lists peers of the other past, who would lead there.
-  const std::vector<dht::PeerInfo> peers = call.site.node.dht().directory().random_peers(2 * kOtherInviteContacts);
-  std::vector<Task<std::optional<wire::PeerReport>>> calls;
-  calls.reserve(peers.size());
-  for (const dht::PeerInfo& peer : peers) {
-    calls.push_back(call.site.probes.report_of(peer));
-  }
-  const auto reports = co_await when_all(call.site.runtime.clock, std::move(calls));
-  const size_t most = invite.contacts.size() + kOtherInviteContacts;
-  for (size_t i = 0; i < peers.size() && invite.contacts.size() < most; ++i) {
-    if (reports[i] && peers[i].address != options.address) {
-      invite.contacts.push_back(peers[i].address);
-    }
-  }
-  if (invite.contacts.empty()) {
-    co_return Failure{Failure::Kind::busy, "this client knows no peer to put in an invite yet"};
-  }
-  co_return json_response({{"invite", invite.text()}});
 }
 
 Reply leave_network(Call call) {

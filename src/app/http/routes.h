@@ -12,12 +12,17 @@
 #include "app/peer/probes.h"
 #include "search/node.h"
 
+namespace mosaic::members {
+class Duties;
+}
+
 namespace mosaic::app {
 
 // What the routes act on.
 struct Site {
   Runtime& runtime;
   search::Node& node;
+  members::Duties& members;
   Probes& probes;
   HealthWatch& health;
   ImageReader& images;
@@ -83,7 +88,6 @@ Reply list_peers(Call call);
 Reply list_words(Call call);
 Reply export_words(Call call);
 Reply import_words(Call call);
-Reply make_invite(Call call);
 Reply leave_network(Call call);
 Reply force_recovery(Call call);
 Reply get_upgrade(Call call);

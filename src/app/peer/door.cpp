@@ -15,8 +15,7 @@ constexpr size_t kMostCallers = 8;
 
 }  // namespace
 
-Door::Door(Network& port, const transport::NetworkSecret& secret, transport::Versions& versions)
-    : port_(port), versions_(versions), cipher_(secret) {
+Door::Door(Network& port, transport::Versions& versions) : port_(port), versions_(versions) {
   port.set_receiver([this](Address from, std::string_view datagram) { receive(from, datagram); });
 }
 
@@ -39,13 +38,13 @@ void Door::receive(Address from, std::string_view datagram) {
     for_knocks_.deliver(from, datagram.substr(sizeof kKnockMark));
   } else if (is_open_) {
     for_node_.deliver(from, datagram);
-  } else if (!versions_.receive(port_, from, datagram)) {
+  } else if (!versions_.receive(port_, from, datagram) && keyring_ != nullptr) {
     note_caller(datagram);
   }
 }
 
 void Door::note_caller(std::string_view datagram) {
-  const std::optional<transport::Cipher::Opened> opened = cipher_.open(datagram);
+  const std::optional<transport::Cipher::Opened> opened = keyring_->open(datagram);
   const Address caller = opened ? ByteReader(opened->text).read<transport::Frame>().sender() : Address();
   if (caller.host != 0 && std::ranges::count(callers_, caller) == 0) {
     callers_.insert(callers_.begin(), caller);

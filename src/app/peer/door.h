@@ -2,6 +2,8 @@
 
 #include <vector>
 
+#include "runtime/on_network.h"
+#include "transport/keyring.h"
 #include "transport/versions.h"
 
 namespace mosaic::app {
@@ -10,7 +12,7 @@ namespace mosaic::app {
 // receives there. So nobody lists the peer, and its router learns of no host to let in.
 class Door {
  public:
-  Door(Network& port, const transport::NetworkSecret& secret, transport::Versions& versions);
+  Door(Network& port, transport::Versions& versions);
   ~Door() { port_.set_receiver({}); }
 
   Network& for_node() { return for_node_; }
@@ -19,7 +21,9 @@ class Door {
 
   void open() { is_open_ = true; }
   bool is_open() const { return is_open_; }
-  // The latest few peers that found it shut.
+  // The keyring must live for as long as datagrams arrive.
+  void recognise_callers(transport::Keyring& keyring) { keyring_ = &keyring; }
+  // The latest few of those that found it shut.
   const std::vector<Address>& callers() const { return callers_; }
 
  private:
@@ -41,15 +45,11 @@ class Door {
 
   Network& port_;
   transport::Versions& versions_;
-  transport::Cipher cipher_;
+  transport::Keyring* keyring_ = nullptr;
   Side for_node_{*this};
   Side for_knocks_{*this};
   bool is_open_ = false;
   std::vector<Address> callers_;
 };
-
-inline Runtime on_network(const Runtime& runtime, Network& network) {
-  return {runtime.clock, runtime.random, network, runtime.disk, runtime.workers, runtime.spare_cores, runtime.log};
-}
 
 }  // namespace mosaic::app

@@ -7,8 +7,10 @@
 #include "app/peer/commands.h"
 #include "app/peer/defaults.h"
 #include "app/peer/membership.h"
+#include "app/peer/steward_key_file.h"
 #include "app/shell_word.h"
 #include "dht/config.h"
+#include "members/order.h"
 
 namespace mosaic::app {
 
@@ -22,13 +24,18 @@ struct InitSettings {
   std::string listen;
   std::string advertise;
   std::string invite;
+  std::filesystem::path steward_key;
   size_t peers = kFewestPeers;
   bool json = false;
 };
 
 Invite choose_invite(const InitSettings& settings, const std::optional<Membership>& earlier, Address self) {
   if (!settings.invite.empty()) {
-    return require_invite("--invite", settings.invite);
+    Invite given = require_invite("--invite", settings.invite);
+    if (given.ticket) {
+      throw std::runtime_error("--invite: this one is for joining a network that exists");
+    }
+    return given;
   }
   Invite invite{.contacts = {self}};
   if (earlier) {
@@ -37,6 +44,16 @@ Invite choose_invite(const InitSettings& settings, const std::optional<Membershi
     randombytes_buf(invite.secret.data(), invite.secret.size());
   }
   return invite;
+}
+
+std::filesystem::path choose_steward_key(const InitSettings& settings) {
+  try {
+    read_or_make_steward_key(settings.steward_key);
+  } catch (const std::system_error&) {
+    // A service's user has no home to write to.
+    return settings.steward_key.empty() ? settings.data / "steward.key" : settings.steward_key;
+  }
+  return steward_key_file(settings.steward_key);
 }
 
 void init(const InitSettings& settings) {
@@ -62,6 +79,10 @@ void init(const InitSettings& settings) {
     }
   }
   membership.invite = choose_invite(settings, earlier, self);
+  const std::filesystem::path steward_key = choose_steward_key(settings);
+  membership.first_order =
+      members::first_order(members::root_key_of(membership.invite.secret), read_or_make_steward_key(steward_key))
+          .bytes();
   membership.right_to_found = RightToFound::grant(settings.data, settings.peers);
   membership.save(settings.data);
 
@@ -74,8 +95,10 @@ void init(const InitSettings& settings) {
   fmt::print(stderr,
              "That is the invite. Keep it secret: whoever has it can join.\n"
              "Within {} minutes run `mosaic peer --data {}`. The network begins once {} more peers have joined with\n"
-             "`mosaic peer --data DIR --listen HOST:PORT --join INVITE`.\n",
-             RightToFound::kLifetime.count(), shell_word(settings.data.string()), settings.peers - 1);
+             "`mosaic peer --data DIR --listen HOST:PORT --join INVITE`.\n"
+             "Keep a copy of {}. Only that key can expel members and block images.\n",
+             RightToFound::kLifetime.count(), shell_word(settings.data.string()), settings.peers - 1,
+             steward_key.string());
 }
 
 }  // namespace
@@ -99,6 +122,11 @@ void add_init_command(CLI::App& program) {
       .add_option("--invite", settings->invite,
                   "Use this new, unused invite, or the one in this file, instead of drawing a secret")
       ->type_name("INVITE");
+  command
+      .add_option("--steward-key", settings->steward_key,
+                  "The first steward's key, made if missing (default: ~/.config/mosaic/steward.key)")
+      ->type_name("FILE")
+      ->envname("MOSAIC_STEWARD_KEY");
   command.add_flag("--json", settings->json, "Print JSON");
   command.callback([settings] { init(*settings); });
 }

@@ -6,8 +6,8 @@
 #include <string_view>
 #include <vector>
 
+#include "members/card.h"
 #include "runtime/network.h"
-#include "transport/rpc.h"
 
 namespace mosaic::app {
 
@@ -16,8 +16,14 @@ struct Invite {
   // `text` leaves out any more.
   static constexpr size_t kMaxContacts = 8;
 
+  // A standing invite has it.
   transport::NetworkSecret secret{};
   std::vector<Address> contacts;
+  // One that runs out has this instead, and its sponsor is the first contact.
+  std::optional<members::Ticket> ticket{};
+
+  // The same for all invites to one network.
+  transport::NetworkSecret door_key() const;
 
   // Nothing if the text is mistyped or cut short.
   static std::optional<Invite> parse(std::string_view text);

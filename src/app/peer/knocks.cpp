@@ -37,9 +37,7 @@ struct Knocks::Desk {
 
 struct Knocks::SidePort {
   explicit SidePort(const Knocks& knocks)
-      : socket(knocks.runtime_.clock, knocks.io_, {kAnyHost, 0}),
-        door(socket, knocks.secret_, knocks.versions_),
-        desk(knocks, door) {}
+      : socket(knocks.runtime_.clock, knocks.io_, {kAnyHost, 0}), door(socket, knocks.versions_), desk(knocks, door) {}
 
   real::UdpSocket socket;
   Door door;

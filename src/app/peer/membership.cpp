@@ -9,9 +9,11 @@
 #include <nlohmann/json.hpp>
 #include <system_error>
 
+#include "app/base64.h"
 #include "app/peer/secret_files.h"
 #include "runtime/hash.h"
 #include "runtime/real/folders.h"
+#include "search/hex.h"
 
 namespace mosaic::app {
 
@@ -20,6 +22,7 @@ namespace {
 constexpr int kFormat = 1;
 constexpr std::string_view kFileName = "membership.json";
 constexpr std::string_view kLeftFileName = "left";
+constexpr std::string_view kExpelledFileName = "expelled";
 constexpr std::string_view kSealFileName = "right-to-found";
 
 // Empty if the file is missing.
@@ -64,10 +67,36 @@ Membership from_json(const nlohmann::json& saved) {
   if (const auto publisher = saved.find("publisher"); publisher != saved.end()) {
     membership.publisher = {publisher->at("id"), publisher->at("key_file").get<std::string>()};
   }
+  if (saved.contains("member_key")) {
+    membership.member_seed = search::from_hex<members::Seed>(saved.at("member_key").get<std::string>()).value();
+  }
+  membership.admission = search::from_hex<members::Admission>(saved.value("admission", ""));
+  membership.first_order = from_base64(saved.value("first_order", "")).value();
   return membership;
 }
 
+void make_mark(const std::filesystem::path& file) {
+  if (!std::ofstream(file)) {
+    throw std::system_error(errno, std::generic_category(), "cannot write " + file.string());
+  }
+}
+
 }  // namespace
+
+members::Seed new_member_seed() {
+  members::Seed seed{};
+  randombytes_buf(seed.data(), seed.size());
+  return seed;
+}
+
+members::Credentials Membership::credentials(bool is_client) const {
+  return {.seed = member_seed,
+          .door_key = invite.door_key(),
+          .network_secret = invite.ticket ? std::nullopt : std::optional(invite.secret),
+          .admission = admission,
+          .is_client = is_client,
+          .first_order = first_order};
+}
 
 RightToFound RightToFound::grant(const std::filesystem::path& data, size_t peers) {
   write_secret(data / kSealFileName, "");
@@ -119,6 +148,13 @@ void Membership::save(const std::filesystem::path& data) const {
   if (publisher) {
     saved["publisher"] = {{"id", publisher->id}, {"key_file", publisher->key_file.string()}};
   }
+  saved["member_key"] = search::to_hex(bytes_of(member_seed));
+  if (admission) {
+    saved["admission"] = search::to_hex(bytes_of(*admission));
+  }
+  if (!first_order.empty()) {
+    saved["first_order"] = to_base64(first_order);
+  }
   saved["checksum"] = checksum_of(saved);
   const std::string line = line_of(saved);
   if (read_trimmed(data / kFileName) != line) {
@@ -126,15 +162,24 @@ void Membership::save(const std::filesystem::path& data) const {
   }
 }
 
-bool has_left(const std::filesystem::path& data) { return std::filesystem::exists(data / kLeftFileName); }
+bool has_left(const std::filesystem::path& data) {
+  return std::filesystem::exists(data / kLeftFileName) || was_expelled(data);
+}
+
+bool was_expelled(const std::filesystem::path& data) { return std::filesystem::exists(data / kExpelledFileName); }
 
 void set_has_left(const std::filesystem::path& data, bool left) {
   const std::filesystem::path file = data / kLeftFileName;
   if (!left) {
     std::filesystem::remove(file);
-  } else if (!std::ofstream(file)) {
-    throw std::system_error(errno, std::generic_category(), "cannot write " + file.string());
+  } else {
+    make_mark(file);
   }
+  real::sync_folder(data);
+}
+
+void mark_as_expelled(const std::filesystem::path& data) {
+  make_mark(data / kExpelledFileName);
   real::sync_folder(data);
 }
 

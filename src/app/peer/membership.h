@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "app/peer/invite.h"
+#include "members/credentials.h"
 
 namespace mosaic::app {
 
@@ -48,6 +49,8 @@ struct KnownPublisher {
   std::filesystem::path key_file;
 };
 
+members::Seed new_member_seed();
+
 struct Membership {
   Invite invite;
   // As last given, for a start without them.
@@ -61,6 +64,14 @@ struct Membership {
   bool joined = false;
   KeptOptions options;
   std::optional<KnownPublisher> publisher;
+  // Of the peer's own key.
+  members::Seed member_seed = new_member_seed();
+  // If it came by an invite that runs out.
+  std::optional<members::Admission> admission;
+  // The founder's, which names the first steward.
+  std::string first_order;
+
+  members::Credentials credentials(bool is_client) const;
 
   // What was advertised for another address does not lead to this one.
   void move_to(Address new_listen) {
@@ -75,10 +86,13 @@ struct Membership {
   void save(const std::filesystem::path& data) const;
 };
 
-// Whether the folder's peer has left its network. The mark is an empty file, so a full disk still takes it.
+// Whether the folder's peer has left its network, or was expelled. The marks are empty files, so a full disk still
+// takes them.
 bool has_left(const std::filesystem::path& data);
-// Durable on return. Throws std::runtime_error.
+bool was_expelled(const std::filesystem::path& data);
+// Durable on return. They throw std::runtime_error.
 void set_has_left(const std::filesystem::path& data, bool left);
+void mark_as_expelled(const std::filesystem::path& data);
 
 class DamagedMembership : public std::runtime_error {
  public:

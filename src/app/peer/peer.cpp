@@ -7,9 +7,11 @@
 #include <boost/asio/ip/host_name.hpp>
 #include <boost/asio/signal_set.hpp>
 
+#include "app/client/output.h"
 #include "app/http/public_api.h"
 #include "app/open_files.h"
 #include "app/peer/addresses.h"
+#include "app/peer/admission.h"
 #include "app/peer/defaults.h"
 #include "app/peer/double_watch.h"
 #include "app/peer/membership.h"
@@ -21,6 +23,7 @@
 #include "dht/consensus/lineage.h"
 #include "dht/directory/directory.h"
 #include "dht/upgrade/gate.h"
+#include "members/duties.h"
 #include "runtime/hash.h"
 #include "runtime/real/udp_socket.h"
 #include "transport/versions.h"
@@ -52,10 +55,10 @@ Membership find_membership(const PeerSettings& settings) {
     return *membership;
   }
   const Invite invite = require_invite("--join", settings.invite);
-  if (!membership || (membership->invite.secret != invite.secret && !membership->joined)) {
+  if (!membership || (membership->invite.door_key() != invite.door_key() && !membership->joined)) {
     return {.invite = invite, .publisher = membership ? membership->publisher : std::nullopt};
   }
-  if (membership->invite.secret != invite.secret) {
+  if (membership->invite.door_key() != invite.door_key()) {
     throw std::runtime_error(
         fmt::format("{} holds data of another network than the invite's; give another --data", settings.data.string()));
   }
@@ -285,6 +288,7 @@ Address address_of_client(Address bound) { return {is_loopback(bound) ? bound.ho
 // Nothing if the peer is to end.
 std::optional<NextRun> run_once(PeerSettings settings, bool stands_by) {
   Membership membership = find_membership(settings);
+  settings.node.dht.client_only |= membership.invite.ticket && membership.invite.ticket->role != members::Role::hold;
   const Address wanted = choose_listen_address(settings, membership);
   // The machine's address has changed since the last run, and the reach watch finds the new one. The folder is left
   // as it is until then, since the old one may only be late to come up.
@@ -315,7 +319,14 @@ std::optional<NextRun> run_once(PeerSettings settings, bool stands_by) {
   search::NodeOptions& options = settings.node;
   options.publisher_seed =
       choose_publisher_key(settings.publisher_key_file, settings.new_publisher, membership, runtime.log);
-  options.secret = membership.invite.secret;
+  if (!obtain_card(process, membership, settings.data) || must_end) {
+    return std::nullopt;
+  }
+  const members::Credentials credentials = membership.credentials(options.dht.client_only);
+  members::Papers papers(runtime, credentials);
+  if (papers.card().role != members::Role::hold && !options.dht.client_only) {
+    return NextRun{.is_guest = true};
+  }
   const Place place{process.address(), membership.advertise.value_or(has_moved ? wanted : process.address())};
   const bool must_be_reached =
       !options.dht.client_only &&
@@ -362,11 +373,22 @@ std::optional<NextRun> run_once(PeerSettings settings, bool stands_by) {
   const bool unlimited = options.dht.client_only || is_local(options.address);
   options.upload_bytes_per_second = settings.max_upload.value_or(unlimited ? 0 : kDefaultPublicUpload);
   options.dht.release = this_release();
-  transport::Versions versions(runtime, options.secret, {.release = options.dht.release.name});
-  Door door(runtime.network, options.secret, versions);
-  Knocks knocks(runtime, process.io(), door, options.secret, versions);
+  transport::Versions versions(runtime, credentials.door_key, membership.invite.secret,
+                               {.release = options.dht.release.name});
+  Door door(runtime.network, versions);
+  Knocks knocks(runtime, process.io(), door, credentials.door_key, versions);
   Runtime node_runtime = on_network(runtime, standby_port ? *standby_port : door.for_node());
+  members::Member member(node_runtime, papers);
+  door.recognise_callers(member);
+  options.keyring = &member;
+  options.blocks = &papers.ledger().blocks();
   search::Node node(node_runtime, options);
+  std::optional<members::Fate> fate;
+  const auto meet = [&](members::Fate met) {
+    fate = std::move(met);
+    process.stop();
+  };
+  members::Duties duties(member, {runtime, node.rpc(), node.dht(), node.store(), options.dht.contacts, meet});
   node.rpc().check_versions(&versions);
   Probes probes(runtime, node, options.dht);
   HealthWatch health(runtime, node, options.dht);
@@ -397,7 +419,7 @@ std::optional<NextRun> run_once(PeerSettings settings, bool stands_by) {
       runtime.log.warn(fmt::format("{}. Delete the data folder, or a restart will join again", error.what()));
     }
   };
-  Api api({runtime, node, probes, health, images, options, !settings.no_thumbnails, end, note_leaving},
+  Api api({runtime, node, duties, probes, health, images, options, !settings.no_thumbnails, end, note_leaving},
           std::move(access));
   PublicApi public_api(api, runtime.clock, std::move(origins));
   TaskScope tasks;
@@ -436,6 +458,16 @@ std::optional<NextRun> run_once(PeerSettings settings, bool stands_by) {
                     "one with another --data and --join",
                     settings.data.string(), older_run->text()));
   }
+  if (fate && fate->kind == members::Fate::Kind::expelled) {
+    mark_as_expelled(settings.data);
+  }
+  if (fate && fate->kind != members::Fate::Kind::new_role) {
+    throw ShutOut(client::printable(fate->reason));
+  }
+  if (fate && !must_end) {
+    runtime.log.info(fate->reason);
+    return NextRun{.is_guest = true};
+  }
   if (!must_end && refusal_watch.has_begun_rejoining()) {
     return NextRun{.stands_by = stands_by, .is_rejoining = true};
   }
@@ -455,6 +487,7 @@ void run_peer(PeerSettings settings) {
   bool stands_by = false;
   while (const std::optional<NextRun> next = run_once(settings, stands_by)) {
     stands_by = next->stands_by;
+    settings.node.dht.client_only |= next->is_guest;
     settings.rejoin &= !next->is_rejoining;
     if (next->moved_to) {
       settings.listen = next->moved_to->listen.text();

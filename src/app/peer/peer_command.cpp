@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "app/peer/addresses.h"
+#include "app/peer/admission.h"
 #include "app/peer/commands.h"
 #include "app/peer/peer.h"
 #include "app/peer/secret_files.h"
@@ -22,6 +23,7 @@ constexpr double kPartTimeSleep = 0.01;
 constexpr int kHasLeftExitCode = 3;
 constexpr int kRunsElsewhereExitCode = 4;
 constexpr int kTooOldExitCode = 5;
+constexpr int kShutOutExitCode = 6;
 // Each of these is a decision about one start, so no file may repeat it.
 constexpr std::array kCommandLineOnly{"allow-one-machine", "config", "help",
                                       "new-publisher",     "rejoin", "reset-options"};
@@ -286,6 +288,9 @@ void add_peer_command(CLI::App& program) {
     if (settings->data.empty()) {
       throw CLI::RequiredError("--data");
     }
+    if (was_expelled(settings->data)) {
+      exit_with(kShutOutExitCode, fmt::format("the peer in {} was expelled from its network", settings->data.string()));
+    }
     if (has_left(settings->data) && !settings->rejoin) {
       exit_with(kHasLeftExitCode, fmt::format("the peer in {} has left its network. To join again, start it with "
                                               "--rejoin, or delete the file `left` there",
@@ -301,6 +306,8 @@ void add_peer_command(CLI::App& program) {
       run_peer(*settings);
     } catch (const RunsElsewhere& error) {
       exit_with(kRunsElsewhereExitCode, error.what());
+    } catch (const ShutOut& error) {
+      exit_with(kShutOutExitCode, error.what());
     } catch (const dht::TooOld& error) {
       exit_with(kTooOldExitCode, error.what());
     }

@@ -26,6 +26,8 @@ struct NextRun {
   bool stands_by = false;
   // See RefusalWatch.
   bool is_rejoining = false;
+  // Its card lets it hold nothing, so it runs as a client from now on.
+  bool is_guest = false;
 };
 
 class ReachWatch {

@@ -1,18 +1,11 @@
 #include "app/peer/turned_away.h"
 
+#include "app/peer/run_to_end.h"
 #include "dht/consensus/lineage.h"
 #include "dht/upgrade/gate.h"
 #include "search/forks/rejoin.h"
 
 namespace mosaic::app {
-namespace {
-
-Task<> stop_after(Task<bool> work, real::Process* process, std::optional<bool>* result) {
-  *result = co_await work;
-  process->stop();
-}
-
-}  // namespace
 
 RefusalWatch::RefusalWatch(real::Process& process, search::Node& node, std::vector<Address> contacts, bool may_rejoin)
     : process_(process), node_(node) {
@@ -39,10 +32,7 @@ bool finish_rejoining(real::Process& process, const storage::StoreOptions& optio
   }
   runtime.log.info("the network has turned this folder away, so its records are set aside, and it joins as a new peer");
   storage::DiskStore store(runtime, options);
-  std::optional<bool> has_finished;
-  TaskScope scope;
-  scope.spawn(stop_after(search::finish_rejoining(&runtime, &store, *lineage), &process, &has_finished));
-  process.run();
+  const std::optional<bool> has_finished = run_to_end(process, search::finish_rejoining(&runtime, &store, *lineage));
   if (!has_finished.value_or(true)) {
     throw std::runtime_error(
         "cannot set this folder's records aside, since the disk is full or failing. None is lost: free some room, and "

@@ -62,6 +62,11 @@ class Directory {
   void declare_unreachable(bool is_unreachable) { peers_.declare_unreachable(is_unreachable); }
   void declare_mending(bool is_mending) { peers_.declare_mending(is_mending); }
   void declare_owing_records(bool owes) { peers_.declare_owing_records(owes); }
+  // See PeerTable::stop_disputing.
+  void stop_disputing() { peers_.stop_disputing(); }
+  // These peers are about to be shut out, so this one gives them no new seat. It replaces the last call's.
+  void shun(std::set<PeerId> peers) { shunned_ = std::move(peers); }
+  bool shuns(PeerId id) const { return shunned_.contains(id); }
 
   // These leave out peers that are gone, are only clients or were only seen in a route, and include this one otherwise.
   size_t peer_count() const { return peers_.count(); }
@@ -94,6 +99,7 @@ class Directory {
   AddressBook addresses_;
   // When each range's route was last asked for, if that was lately.
   std::map<Range, Time> searched_;
+  std::set<PeerId> shunned_;
   TaskScope questions_;
 };
 

@@ -117,7 +117,8 @@ void PeerTable::consider(PeerRow claim) {
   const PeerRow* known = find(claim.info.id);
   if (client_only_ && known != nullptr && claim.alive() && claim.info.incarnation != known->info.incarnation &&
       rank(claim) < rank(*known)) {
-    dispute(claim.info.id);
+    disputes_ ? dispute(claim.info.id) : store(claim);
+    return;
   }
   // Refusing tombstones of strangers is what lets each peer forget them in its own time.
   if (known != nullptr ? rank(claim) <= rank(*known) : claim.gone()) {

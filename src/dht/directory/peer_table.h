@@ -105,6 +105,8 @@ class PeerTable : public Topic {
   void declare_mending(bool is_mending);
   void declare_owing_records(bool owes);
   void forget_long_gone();
+  // For a client whose news nobody believes. Of two runs of a peer, it then takes the one that it hears of last.
+  void stop_disputing() { disputes_ = false; }
 
   const PeerInfo& self() const { return self_; }
   bool is_client() const { return client_only_; }
@@ -187,6 +189,7 @@ class PeerTable : public Topic {
   Mates mates_;
   std::set<PeerId> owing_records_;
   OtherRun other_run_;
+  bool disputes_ = true;
   std::set<PeerId> disputed_;
   Timer dispute_timer_{runtime_.clock};
 };

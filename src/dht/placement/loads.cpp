@@ -349,7 +349,9 @@ Task<std::vector<wire::Offer>> Loads::ask(std::vector<PeerInfo> peers, Asking ho
   std::vector<wire::Offer> offers = co_await gather<wire::Offer>(
       context_, contacts, method::kOffer, request.SerializeAsString(), kOfferTimeout,
       [enough](const std::vector<wire::Offer>& so_far) { return so_far.size() >= enough; }, how.grace);
-  std::erase_if(offers, [](const wire::Offer& offer) { return !offer.can_vote() || !(offer.load().capacity() > 0); });
+  std::erase_if(offers, [this](const wire::Offer& offer) {
+    return !offer.can_vote() || context_.directory.shuns(PeerId{offer.peer().id()}) || !(offer.load().capacity() > 0);
+  });
   co_return offers;
 }
 

@@ -10,17 +10,20 @@
 #include <csignal>
 #include <deque>
 #include <fstream>
+#include <sstream>
 #include <stdexcept>
 #include <system_error>
 #include <thread>
 
 #include "app/client/readiness.h"
+#include "app/client/steward.h"
 #include "app/peer/addresses.h"
 #include "app/peer/commands.h"
 #include "app/peer/invite.h"
 #include "app/peer/membership.h"
 #include "app/peer/secret_files.h"
 #include "dht/config.h"
+#include "members/papers.h"
 #include "search/hex.h"
 #include "tools/cluster/hosts.h"
 #include "tools/cluster/processes.h"
@@ -36,6 +39,7 @@ constexpr size_t kLogLinesShown = 5;
 constexpr const char* kSecretFile = "secret";
 constexpr const char* kTokenFile = "token";
 constexpr const char* kPublisherKeyFile = "publisher.key";
+constexpr const char* kStewardKeyFile = "steward.key";
 
 std::string this_program() { return fs::read_symlink("/proc/self/exe"); }
 fs::path log_of(const ClusterPeer& peer) { return peer.data + ".log"; }
@@ -109,7 +113,7 @@ std::vector<std::string> with_absolute_config(std::vector<std::string> options) 
 
 void require_running(const std::vector<ClusterPeer>& peers) {
   for (const ClusterPeer& peer : peers) {
-    if (!is_running(peer.pid)) {
+    if (!is_running(peer.pid) && !app::was_expelled(peer.data)) {
       throw std::runtime_error(fmt::format("{} has exited. {}", peer.name, end_of_log(peer)));
     }
   }
@@ -129,7 +133,9 @@ void wait_until_ready(const std::vector<ClusterPeer>& peers, std::chrono::second
   const auto deadline = app::SteadyClock::now() + timeout;
   app::HttpLoop http("");
   for (const ClusterPeer& awaited : peers) {
-    while (!app::says_ready(http.fetch_now(app::resolve_url(awaited.http), app::readiness_request()))) {
+    // One that was off at the time learns of its expulsion only now.
+    while (!app::was_expelled(awaited.data) &&
+           !app::says_ready(http.fetch_now(app::resolve_url(awaited.http), app::readiness_request()))) {
       require_running(peers);
       if (app::SteadyClock::now() > deadline) {
         throw std::runtime_error(
@@ -233,6 +239,7 @@ void Cluster::create(const ClusterOptions& options, std::chrono::seconds timeout
   app::read_or_make_secret(folder_ / kSecretFile);
   file_.token = search::to_hex(bytes_of(derive(folder_, kTokenFile)));
   app::write_secret(folder_ / kTokenFile, file_.token);
+  app::write_secret(folder_ / kStewardKeyFile, search::to_hex(bytes_of(derive(folder_, kStewardKeyFile))));
   write_missing_secrets();
 
   try {
@@ -329,12 +336,26 @@ std::string Cluster::invite(const std::vector<ClusterPeer>& local_contacts) cons
   return invite.text();
 }
 
+std::string Cluster::invite_for_newcomers(const std::vector<ClusterPeer>& running, size_t count) const {
+  const ClusterPeer& sponsor = running.front();
+  std::ostringstream orders;
+  orders << std::ifstream(fs::path(sponsor.data) / members::Papers::kFileName, std::ios::binary).rdbuf();
+  if (!members::tells_of_closing(orders.view())) {
+    return invite(running);
+  }
+  const app::client::PeerOptions options{.url = sponsor.http, .token = file_.token};
+  app::client::PeerClient client(options);
+  return app::client::request_invite(client, {folder_ / kStewardKeyFile, {}}, {{"uses", std::to_string(count)}})
+      .at("invite");
+}
+
 void Cluster::initialize_founder(size_t founding_peers, const std::string& invite) const {
   const ClusterPeer& founder = file_.peers.front();
   const std::vector<std::string> command{this_program(),     "init",
                                          "--data",           founder.data,
                                          "--listen",         founder.address,
                                          "--founding-peers", std::to_string(founding_peers),
+                                         "--steward-key",    folder_ / kStewardKeyFile,
                                          "--invite",         save_invite(founder, invite)};
   if (!succeeded(start_process(command, log_of(founder)))) {
     throw std::runtime_error("cannot found the network. " + end_of_log(founder));
@@ -387,7 +408,7 @@ std::vector<ClusterPeer> Cluster::add(size_t count) {
   const size_t first = file_.peers.size();
   make_peers(count, Address::parse(file_.peers.back().address).value().port + 2, true);
   write_missing_secrets();
-  const std::string joining = invite(running);
+  const std::string joining = invite_for_newcomers(running, count);
   for (size_t i = first; i < file_.peers.size(); ++i) {
     start(file_.peers[i], joining);
   }

@@ -62,6 +62,8 @@ class Cluster {
   size_t place_among_hosts(const ClusterOptions& options);
   void make_peers(size_t count, uint16_t first_port, bool skip_taken_ports);
   std::string invite(const std::vector<ClusterPeer>& local_contacts) const;
+  // That one, unless the network has closed.
+  std::string invite_for_newcomers(const std::vector<ClusterPeer>& running, size_t count) const;
   // All that follows `mosaic peer` in its command.
   std::vector<std::string> options_of(const ClusterPeer& peer) const;
   // Saved options that a peer refuses would stop each later restart.

@@ -1,0 +1,28 @@
+#include "app/peer/admission.h"
+
+#include "app/peer/run_to_end.h"
+#include "members/sponsor.h"
+
+namespace mosaic::app {
+
+bool obtain_card(real::Process& process, Membership& membership, const std::filesystem::path& data) {
+  const Invite& invite = membership.invite;
+  if (!invite.ticket || (membership.admission && membership.admission->card.invite() == invite.ticket->invite)) {
+    return true;
+  }
+  // A key that was lost in a crash would cost a use.
+  membership.save(data);
+  const auto admission = run_to_end(
+      process, members::redeem(&process.runtime(), *invite.ticket, membership.member_seed, invite.contacts.front()));
+  if (admission && *admission) {
+    membership.admission = **admission;
+    membership.save(data);
+  } else if (admission && admission->failure().kind == search::Failure::Kind::forbidden) {
+    throw ShutOut(admission->failure().message);
+  } else if (admission) {
+    throw std::runtime_error(admission->failure().message);
+  }
+  return admission.has_value();
+}
+
+}  // namespace mosaic::app

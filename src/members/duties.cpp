@@ -1,0 +1,167 @@
+#include "members/duties.h"
+
+#include <fmt/core.h>
+
+#include "members/packed.h"
+
+namespace mosaic::members {
+namespace {
+
+using search::Failure;
+
+// Each holder tells so many of a change. The neighbours see to it that chance leaves nobody out.
+constexpr size_t kNeighboursTold = 2;
+constexpr size_t kStrangersTold = 8;
+constexpr Duration kHandoverTime = 1h;
+constexpr Duration kRetryDelay = 1s;
+
+}  // namespace
+
+Duties::Duties(Member& member, Peer peer)
+    : member_(member),
+      papers_(member.papers()),
+      peer_(std::move(peer)),
+      roll_(peer_.runtime, peer_.rpc, peer_.dht.directory(), papers_),
+      warden_(peer_.runtime, peer_.rpc, peer_.dht, papers_, roll_),
+      eraser_(peer_.runtime.clock, peer_.dht, peer_.store, ledger().blocks()),
+      last_moment_(peer_.runtime.clock) {
+  papers_.on_change([this] { note_change(); });
+  member.exchange().on_refusal([this] { note_refusal(); });
+  if (member.role() != Role::hold) {
+    peer_.dht.directory().stop_disputing();
+  }
+  note_change();
+  if (!papers_.key()) {
+    std::ranges::for_each(peer_.contacts, std::bind_front(&Exchange::compare_with, &member.exchange()));
+  }
+}
+
+Duties::~Duties() {
+  papers_.on_change([] {});
+  member_.exchange().on_refusal([] {});
+}
+
+void Duties::note_change() {
+  eraser_.look_again();
+  warden_.stand_by();
+  review_standings();
+  if (!warden_.may_act()) {
+    return;
+  }
+  const dht::Directory& directory = peer_.dht.directory();
+  const dht::PeerId self = directory.self().id;
+  for (const auto& told : {directory.peers_near(dht::Key{static_cast<uint64_t>(self)}, kNeighboursTold + 1),
+                           directory.random_peers(kStrangersTold)}) {
+    for (const dht::PeerInfo& other : told) {
+      if (other.id != self) {
+        member_.exchange().compare_with(other.address);
+      }
+    }
+  }
+}
+
+// Handing over begins only once the cuts are chosen, or it could give ranges to peers that are about to be cut.
+void Duties::review_standings() {
+  const Bans bans = papers_.bans();
+  peer_.dht.directory().shun(bans.dismissed_peers());
+  if (ending_.size() == 0 && bans.spares(papers_.card().member())) {
+    ending_.spawn(hand_over());
+  } else if (ending_.size() == 0 && papers_.has_new_role()) {
+    ending_.spawn(start_again());
+  }
+}
+
+void Duties::note_refusal() {
+  if (last_moment_.pending()) {
+    return;
+  }
+  if (ending_.size() == 0 && !peer_.dht.status().ranges.empty()) {
+    ending_.spawn(hand_over());
+  }
+  // Until then the others may still use the key that it has.
+  const Duration time_left = ending_.size() > 0 ? TrafficKeys::kSealsAfter : 0s;
+  last_moment_.set(peer_.runtime.clock.now() + time_left, [this] { end(); });
+}
+
+Task<> Duties::hand_over() {
+  Clock& clock = peer_.runtime.clock;
+  peer_.runtime.log.warn("this peer is no longer a member, so it hands over what it holds");
+  co_await Sleep(clock, 0s);
+  while (co_await peer_.dht.leave(clock.now() + kHandoverTime)) {
+    co_await Sleep(clock, kRetryDelay);
+  }
+  end();
+}
+
+Task<> Duties::start_again() {
+  co_await Sleep(peer_.runtime.clock, 0s);
+  co_await papers_.is_saved_by(Time::max());
+  end();
+}
+
+void Duties::end() {
+  const Standing own = papers_.card().standing();
+  Fate fate{Fate::Kind::not_admitted,
+            "this peer's invite has ended, since the network was closed or the peer that made it was expelled. Ask for "
+            "a new one, and give it with --join"};
+  if (const wire::Order* order = ledger().expulsion_of(own.member, own.invite)) {
+    fate = {Fate::Kind::expelled,
+            "the network's stewards have expelled this peer" + (order->reason().empty() ? "" : ": " + order->reason())};
+  } else if (papers_.has_new_role()) {
+    fate = {Fate::Kind::new_role, "the network has closed, so this client starts again with a key of its own"};
+  }
+  std::exchange(peer_.end, [](const Fate& /*again*/) {})(std::move(fate));
+}
+
+std::optional<Failure> Duties::object_to(const Order& order) const {
+  const wire::Order& text = order.text();
+  if (!warden_.may_act()) {
+    return Failure{Failure::Kind::forbidden, "only a peer that holds copies takes orders; choose one with --peer"};
+  }
+  if (text.has_expulsion() && ledger().is_ended_by(text.expulsion(), papers_.card().standing())) {
+    return search::bad_request("this order would expel the peer that is asked; choose another with --peer");
+  }
+  const std::string present = ledger().orders_of_this_term();
+  if (text.has_stewards() && order.mandate() == ledger().mandate() &&
+      !std::ranges::includes(list_in<OrderId>(text.stewards().upheld()), list_in<OrderId>(present))) {
+    return search::bad_request("this order would revoke others that were given since it was drafted; draft it again");
+  }
+  if (text.has_block() && !text.block().lifts() && ledger().bytes() + Ledger::bytes_for(order) > kMaxLedgerBytes) {
+    return Failure{Failure::Kind::too_large, "the network has no room for further blocks"};
+  }
+  return std::nullopt;
+}
+
+Task<std::optional<Failure>> Duties::submit(Order order, Time deadline) {
+  Clock& clock = peer_.runtime.clock;
+  if (std::optional<Failure> objection = object_to(order)) {
+    co_return objection;
+  }
+  if (const std::optional<Secret>& secret = papers_.credentials().network_secret; secret && !ledger().has_stewards()) {
+    order.sign(root_key_of(*secret));
+  }
+  if (const Ledger::Verdict verdict = papers_.add(order); verdict == Ledger::Verdict::lacks_signatures) {
+    co_return search::bad_request(fmt::format(
+        "this order needs the signatures of {} of the stewards{}", ledger().stewards().need(),
+        order.text().has_stewards() ? fmt::format(", and of {} of the new ones", order.text().stewards().need()) : ""));
+  } else if (verdict == Ledger::Verdict::lacks_mandate) {
+    co_return search::bad_request("this order is of another network, or of stewards who have been replaced");
+  }
+  while (order.text().has_expulsion() && !papers_.bans().is_complete(ledger())) {
+    if (clock.now() >= deadline || !warden_.may_act()) {
+      co_return Failure{Failure::Kind::busy, "the order is taken, but has yet to be carried out; it is safe to repeat"};
+    }
+    if (!co_await warden_.carry_out()) {
+      co_await Sleep(clock, kRetryDelay / 10);
+    }
+  }
+  if (!co_await papers_.is_saved_by(deadline)) {
+    co_return Failure{Failure::Kind::busy, "the order is taken, but this peer cannot save it; is its disk full?"};
+  }
+  if (order.text().has_expulsion()) {
+    co_await Sleep(clock, std::max(papers_.key_made() + TrafficKeys::kStandsAloneAfter - clock.now(), 0us));
+  }
+  co_return std::nullopt;
+}
+
+}  // namespace mosaic::members

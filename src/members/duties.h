@@ -1,0 +1,72 @@
+#pragma once
+
+#include "members/member.h"
+#include "members/thumbnail_eraser.h"
+#include "members/warden.h"
+
+namespace mosaic::members {
+
+// Why a run must end.
+struct Fate {
+  enum class Kind : uint8_t {
+    // It is to start again, as a guest.
+    new_role,
+    // A new invite would let it in.
+    not_admitted,
+    expelled,
+  };
+
+  Kind kind{};
+  // For the operator.
+  std::string reason;
+};
+
+// What a running peer does about the stewards' orders.
+class Duties {
+ public:
+  // So that orders stay a small part of a peer's memory. Beyond it, only blocks are refused.
+  static constexpr size_t kMaxLedgerBytes = size_t{4} << 20;
+
+  struct Peer {
+    Runtime& runtime;
+    transport::Rpc& rpc;
+    dht::Dht& dht;
+    storage::DiskStore& store;
+    // Those of its invite.
+    std::vector<Address> contacts;
+    // Runs at most once.
+    std::function<void(Fate)> end;
+  };
+
+  // Throws UnreadableFile.
+  Duties(Member& member, Peer peer);
+  ~Duties();
+
+  Member& member() { return member_; }
+  const Ledger& ledger() const { return papers_.ledger(); }
+  Roll& roll() { return roll_; }
+
+  // Puts the order into force, or returns why not. It is safe to repeat. On return it is durable here, and those whom
+  // it expels are shut out unless `Bans` spares them. Other peers act on it as it reaches them.
+  Task<std::optional<search::Failure>> submit(Order order, Time deadline);
+
+ private:
+  std::optional<search::Failure> object_to(const Order& order) const;
+  void note_change();
+  void note_refusal();
+  void review_standings();
+  Task<> hand_over();
+  Task<> start_again();
+  void end();
+
+  Member& member_;
+  Papers& papers_;
+  Peer peer_;
+  Roll roll_;
+  Warden warden_;
+  ThumbnailEraser eraser_;
+  Timer last_moment_;
+  TaskScope ending_;
+};
+
+}  // namespace mosaic::members

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <map>
+
+#include "members/lobby.h"
+#include "members/papers.h"
+
+namespace mosaic::members {
+
+// Keeps a peer's orders and key level with those of the peers that it meets. At rest it sends nothing.
+class Exchange {
+ public:
+  Exchange(Lobby& lobby, Papers& papers);
+
+  // `handler` runs when a holder has said that this peer is shut out.
+  void on_refusal(std::function<void()> handler) { on_refusal_ = std::move(handler); }
+
+  // Fetches what that peer has. If this one is a holder, that peer then does the same. Repeats are paced.
+  void compare_with(Address peer) { begin(peer, Cause::own); }
+  // The same for one that is most likely dead, at a slower pace.
+  void try_silent(Address peer) { begin(peer, Cause::silence); }
+  // Whether this run has once had all the orders of another peer.
+  bool has_compared() const { return has_compared_; }
+
+ private:
+  // Each has its own share of the comparisons, so that neither the dead nor former members can use up all.
+  enum class Cause : uint8_t { own, silence, request };
+
+  void begin(Address peer, Cause cause);
+  Task<> compare(Address peer, bool is_silent);
+  void answer_orders(const transport::Request& request);
+  void answer_key(const transport::Request& request);
+
+  struct Comparison {
+    Time began;
+    Cause cause = Cause::own;
+    // Nothing is to be learnt from that peer, so it is not asked again for a while.
+    bool was_futile = false;
+    TaskScope task;
+  };
+
+  Lobby& lobby_;
+  Clock& clock_;
+  Papers& papers_;
+  std::function<void()> on_refusal_ = [] {};
+  bool has_compared_ = false;
+  Time grants_paid_at_ = Time::min();
+  Time next_warning_ = Time::min();
+  std::map<Address, Comparison> comparisons_;
+};
+
+}  // namespace mosaic::members

@@ -1,0 +1,12 @@
+#pragma once
+
+#include <string>
+
+#include "members/card.h"
+
+namespace mosaic::members {
+
+// Whether a holder handles this request of a guest's. From news, it takes out the facts.
+bool may_ask(Role guest, uint8_t method, std::string& body);
+
+}  // namespace mosaic::members

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "runtime/network.h"
+
+namespace mosaic::members {
+
+// The lobby's share of a peer's port. Its datagrams have another first byte.
+class LobbyPort final : public Network {
+ public:
+  explicit LobbyPort(Network& port) : port_(port) {}
+
+  // For each datagram that arrives at the port. False unless it is the lobby's.
+  bool take(Address from, std::string_view datagram) const;
+
+  void send(Address to, std::string_view datagrams) override;
+  void set_receiver(Receiver receiver) override { receiver_ = std::move(receiver); }
+  Duration waited() const override { return port_.waited(); }
+
+ private:
+  Network& port_;
+  Receiver receiver_;
+};
+
+}  // namespace mosaic::members

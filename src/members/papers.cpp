@@ -1,0 +1,135 @@
+#include "members/papers.h"
+
+#include "members/boxes.h"
+#include "members/packed.h"
+
+namespace mosaic::members {
+namespace {
+
+wire::Key key_with(const Secret& secret) {
+  wire::Key key;
+  key.set_secret(std::string(bytes_of(secret)));
+  key.set_fingerprint(ByteReader(bytes_of(hash_of(bytes_of(secret)))).read<uint64_t>());
+  return key;
+}
+
+}  // namespace
+
+Papers::Papers(Runtime& runtime, const Credentials& credentials)
+    : runtime_(runtime),
+      credentials_(credentials),
+      signing_key_(credentials.seed),
+      run_number_(runtime.random()),
+      ledger_(credentials.admission ? credentials.admission->root : root_key_of(*credentials.network_secret).id()),
+      file_(runtime, kFileName, [this] { return file_contents(); }),
+      key_(read_file()),
+      card_(choose_card()),
+      lasting_card_(credentials.is_client && !credentials.admission && !ledger_.is_closed()
+                        ? standing_card(Role::publish)
+                        : card_),
+      traffic_keys_(runtime, card_.role),
+      telling_(runtime.clock) {
+  std::optional<wire::Key> key = std::exchange(key_, std::nullopt);
+  if (!key && credentials.network_secret) {
+    key = key_with(*credentials.network_secret);
+  }
+  if (key && card_.role == Role::hold) {
+    use(std::move(*key), runtime.clock.now() - TrafficKeys::kStandsAloneAfter);
+  }
+  if (const std::optional<Order> first = Order::parse(credentials.first_order)) {
+    ledger_.add(*first);
+  }
+}
+
+std::optional<wire::Key> Papers::read_file() {
+  wire::OrdersFile saved;
+  saved.ParseFromString(file_.read());
+  for (const std::string& bytes : saved.orders()) {
+    if (const std::optional<Order> order = Order::parse(bytes)) {
+      ledger_.add(*order);
+    }
+  }
+  return unpack<Secret>(saved.key().secret()) ? std::optional(saved.key()) : std::nullopt;
+}
+
+std::string Papers::file_contents() const {
+  wire::OrdersFile saved;
+  for (const Ledger::Entry& entry : ledger_.entries()) {
+    saved.add_orders(entry.bytes);
+  }
+  // A guest's is good for one run.
+  if (key_ && card_.role == Role::hold) {
+    *saved.mutable_key() = *key_;
+  }
+  return saved.SerializeAsString();
+}
+
+Card Papers::standing_card(Role role) const {
+  return Card{.key = signing_key_.id(), .role = role}.signed_by(root_key_of(*credentials_.network_secret));
+}
+
+Card Papers::choose_card() const {
+  if (credentials_.admission) {
+    return credentials_.admission->card;
+  }
+  const auto is_kept_to = [this](Role role) {
+    return ledger_.keeps(Card{.key = signing_key_.id(), .role = role}.id());
+  };
+  return standing_card(is_kept_to(Role::publish) && !is_kept_to(Role::hold) ? Role::publish : Role::hold);
+}
+
+Ledger::Verdict Papers::add(const Order& order) {
+  const Ledger::Verdict verdict = ledger_.add(order);
+  if (verdict == Ledger::Verdict::added) {
+    note_change();
+  }
+  return verdict;
+}
+
+void Papers::consider(wire::Key offered, Duration age) {
+  if (!unpack<Secret>(offered.secret())) {
+    return;
+  }
+  const Bans own = bans();
+  const Bans other = Bans::of(offered, ledger_);
+  // This peer could pass the key on to one whom an unknown expulsion names.
+  if (other.expulsions.size() * sizeof(OrderId) != offered.expulsions().size()) {
+    return;
+  }
+  const bool own_covers = key_ && own.covers(other, ledger_);
+  const bool other_covers = other.covers(own, ledger_);
+  if (own_covers && (!other_covers || key_->fingerprint() >= offered.fingerprint())) {
+    return;
+  }
+  if (other_covers || card_.role != Role::hold) {
+    use(std::move(offered), runtime_.clock.now() - age);
+    note_change();
+  } else {
+    make_key(own.joined_with(other, ledger_));
+  }
+}
+
+void Papers::make_key(const Bans& bans) {
+  wire::Key key = key_with(draw<Secret>(runtime_.random));
+  bans.write_to(key);
+  use(std::move(key), runtime_.clock.now());
+  note_change();
+}
+
+void Papers::use(wire::Key key, Time made) {
+  traffic_keys_.add(*unpack<Secret>(key.secret()), made);
+  key_ = std::move(key);
+  key_made_ = made;
+}
+
+void Papers::note_change() {
+  file_.save_after(0s);
+  telling_.set(runtime_.clock.now(), on_change_);
+}
+
+bool tells_of_closing(std::string_view orders_file) {
+  wire::OrdersFile saved;
+  return saved.ParseFromString(KeptFile::contents_of(orders_file).value_or("")) && !saved.key().expulsions().empty();
+}
+
+}  // namespace mosaic::members

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "dht/directory/directory.h"
+#include "members/papers.h"
+
+namespace mosaic::members {
+
+// A member, as a holder last saw it.
+struct Sighting {
+  Standing standing;
+  dht::PeerId peer{};
+  uint32_t host = 0;
+  uint16_t port = 0;
+  Role role = Role::hold;
+  // It runs as no client.
+  uint8_t holds = 0;
+  // Unix time.
+  int64_t seen = 0;
+
+  Address address() const { return {host, port}; }
+};
+
+// Who the members are. No peer keeps the whole list: each member checks in with a few holders, so that it is known
+// while it is off or a client, and whoever needs the list asks all holders.
+class Roll {
+ public:
+  static constexpr transport::Method kCheckIn{70, transport::Priority::background};
+  static constexpr transport::Method kSightings{71, transport::Priority::write};
+
+  // Throws UnreadableFile.
+  Roll(Runtime& runtime, transport::Rpc& rpc, const dht::Directory& directory, const Papers& papers);
+
+  Sighting own_sighting() const;
+  // The latest sighting of each card that these holders know, their own included. Silent holders are passed over.
+  Task<std::vector<Sighting>> ask(std::vector<dht::PeerInfo> holders);
+  Task<std::vector<Sighting>> ask_all() { return ask(directory_.peers_near({}, directory_.peer_count())); }
+
+ private:
+  Task<> keep_checking_in();
+  bool take(const transport::Request& request);
+  std::string packed_sightings() const;
+
+  Runtime& runtime_;
+  transport::Rpc& rpc_;
+  const dht::Directory& directory_;
+  const Papers& papers_;
+  std::map<MemberId, Sighting> sightings_;
+  KeptFile file_;
+  TaskScope tasks_;
+};
+
+}  // namespace mosaic::members

@@ -1,0 +1,186 @@
+#include "members/sponsor.h"
+
+#include <fmt/core.h>
+
+#include "members/boxes.h"
+#include "members/order_transfer.h"
+#include "members/packed.h"
+
+namespace mosaic::members {
+namespace {
+
+using search::Failure;
+
+constexpr int kMaxTickets = 10'000;
+// To tell a latecomer why.
+constexpr std::chrono::seconds kKeepExpired = 24h * 30;
+constexpr Duration kSaveTime = 3s;
+constexpr Duration kCallTime = 5s;
+// Enough for the sponsor to restart.
+constexpr int kTries = 6;
+
+// Has the port to itself.
+struct LobbyAlone : Lobby {
+  LobbyAlone(const Runtime& of_peer, const Secret& door_key) : Lobby(of_peer, door_key), network(of_peer.network) {
+    network.set_receiver([this](Address from, std::string_view datagram) { port.take(from, datagram); });
+  }
+  ~LobbyAlone() { network.set_receiver({}); }
+
+  Network& network;
+};
+
+bool has_used(const wire::TicketsFile::Ticket& ticket, const MemberId& member) {
+  return std::ranges::count(list_in<MemberId>(ticket.members()), member) > 0;
+}
+
+Failure refused(std::string_view why) {
+  return {Failure::Kind::forbidden, fmt::format("this invite {}; ask for a new one", why)};
+}
+
+search::Outcome<Admission> read_welcome(const wire::Welcome& welcome, const Ticket& ticket, const PublicKey& key) {
+  if (welcome.refusal() != wire::Welcome::NONE) {
+    return refused(welcome.refusal() == wire::Welcome::EXPIRED   ? "has expired"
+                   : welcome.refusal() == wire::Welcome::USED_UP ? "is used up"
+                                                                 : "was ended by an expulsion");
+  }
+  const std::optional<Card> card = unpack<Card>(welcome.card());
+  const std::optional<PublicKey> root = unpack<PublicKey>(welcome.root());
+  if (!card || !root || card->key != key || card->invite() != ticket.invite) {
+    return refused("is unknown to the peer that it names");
+  }
+  return Admission{*card, *root};
+}
+
+}  // namespace
+
+Sponsor::Sponsor(Lobby& lobby, const Papers& papers)
+    : runtime_(lobby.runtime),
+      papers_(papers),
+      file_(runtime_, "tickets", [this] { return tickets_.SerializeAsString(); }) {
+  tickets_.ParseFromString(file_.read());
+  lobby.rpc.serve(Lobby::kRedeem, [this](transport::Request request) { answering_.spawn(answer(std::move(request))); });
+}
+
+Task<search::Outcome<Ticket>> Sponsor::make_ticket(Terms terms, Time deadline) {
+  if (!papers_.ledger().may_sponsor(papers_.card().member())) {
+    co_return Failure{Failure::Kind::forbidden,
+                      "this peer may not invite. Ask at a sponsor, or make it one: that takes a steward's key, as "
+                      "`mosaic invite --steward-key FILE` or `mosaic steward sponsor`"};
+  }
+  auto& all = *tickets_.mutable_tickets();
+  const int64_t long_ago = (runtime_.clock.calendar_time() - kKeepExpired).time_since_epoch().count();
+  all.erase(std::remove_if(all.begin(), all.end(), [=](const auto& one) { return one.expires() < long_ago; }),
+            all.end());
+  if (all.size() >= kMaxTickets) {
+    co_return Failure{Failure::Kind::too_large, fmt::format("a peer keeps at most {} invites", kMaxTickets)};
+  }
+  const auto secret = draw<Secret>(runtime_.random);
+  wire::TicketsFile::Ticket& kept = *all.Add();
+  kept.set_number(std::string(bytes_of(runtime_.random())));
+  kept.set_secret(std::string(bytes_of(secret)));
+  kept.set_role(static_cast<uint8_t>(terms.role));
+  kept.set_uses(terms.uses);
+  kept.set_expires(terms.expires.time_since_epoch().count());
+  const Ticket ticket{papers_.credentials().door_key, card_of(kept).invite(), secret, terms.role};
+  file_.save_after(0s);
+  if (!co_await file_.is_saved_by(deadline)) {
+    co_return Failure{Failure::Kind::busy, "this peer cannot save the invite; is its disk full?"};
+  }
+  co_return ticket;
+}
+
+int Sponsor::place_of(const InviteId& invite) const {
+  const auto& all = tickets_.tickets();
+  return std::ranges::find(all, invite, [this](const auto& ticket) { return card_of(ticket).invite(); }) - all.begin();
+}
+
+Card Sponsor::card_of(const wire::TicketsFile::Ticket& ticket, const PublicKey& key) const {
+  return {key, papers_.card().member(), ByteReader(ticket.number()).read<decltype(Card::ticket_number)>(),
+          static_cast<Role>(ticket.role())};
+}
+
+wire::Welcome::Refusal Sponsor::refusal_of(const wire::TicketsFile::Ticket& ticket, const MemberId& joiner) const {
+  const Ledger& ledger = papers_.ledger();
+  const auto members = list_in<MemberId>(ticket.members());
+  // Whoever is expelled still has the invite, and could come back under a new key.
+  const auto is_expelled = [&, invite = card_of(ticket).invite()](const MemberId& member) {
+    return ledger.expulsion_of(member, invite) != nullptr;
+  };
+  if (!ledger.may_sponsor(papers_.card().member()) || is_expelled(joiner) ||
+      std::ranges::any_of(members, is_expelled)) {
+    return wire::Welcome::ENDED;
+  }
+  if (has_used(ticket, joiner)) {
+    return wire::Welcome::NONE;
+  }
+  if (runtime_.clock.calendar_time().time_since_epoch().count() >= ticket.expires()) {
+    return wire::Welcome::EXPIRED;
+  }
+  return members.size() >= ticket.uses() ? wire::Welcome::USED_UP : wire::Welcome::NONE;
+}
+
+Task<> Sponsor::answer(transport::Request request) {
+  wire::RedeemRequest asked;
+  asked.ParseFromString(request.body);
+  auto& all = *tickets_.mutable_tickets();
+  const auto ticket = all.begin() + place_of(ByteReader(asked.invite()).read<InviteId>());
+  const Secret secret = ticket != all.end() ? ByteReader(ticket->secret()).read<Secret>() : Secret();
+  const std::optional<PublicKey> key = unpack<PublicKey>(open_under(secret, asked.member_key()).value_or(""));
+  if (ticket == all.end() || !key) {
+    request.reply({});
+    co_return;
+  }
+  const Card card = card_of(*ticket, *key);
+  wire::Welcome welcome;
+  welcome.set_refusal(refusal_of(*ticket, card.member()));
+  if (welcome.refusal() == wire::Welcome::NONE) {
+    if (!has_used(*ticket, card.member())) {
+      append(*ticket->mutable_members(), card.member());
+      file_.save_after(0s);
+    }
+    // A restart must not forget a use.
+    if (!co_await file_.is_saved_by(runtime_.clock.now() + kSaveTime)) {
+      co_return;
+    }
+    welcome.set_card(std::string(bytes_of(card.signed_by(papers_.signing_key()))));
+    welcome.set_root(std::string(bytes_of(papers_.ledger().root())));
+    welcome.set_mandate(std::string(bytes_of(papers_.ledger().mandate())));
+  }
+  request.reply(seal_under(secret, welcome.SerializeAsString(), runtime_.random));
+}
+
+Task<search::Outcome<Admission>> redeem(Runtime* runtime, Ticket ticket, Seed seed, Address sponsor) {
+  LobbyAlone lobby(*runtime, ticket.door_key);
+  const PublicKey key = SigningKey(seed).id();
+  wire::RedeemRequest request;
+  request.set_invite(std::string(bytes_of(ticket.invite)));
+  request.set_member_key(seal_under(ticket.secret, bytes_of(key), runtime->random));
+  for (int tries = 0; tries < kTries; ++tries) {
+    const std::optional<transport::Reply> reply =
+        co_await lobby.rpc.call({sponsor}, Lobby::kRedeem, request.SerializeAsString(), {.timeout = kCallTime});
+    if (!reply) {
+      continue;
+    }
+    wire::Welcome welcome;
+    welcome.ParseFromString(open_under(ticket.secret, reply->body).value_or(""));
+    const search::Outcome<Admission> admission = read_welcome(welcome, ticket, key);
+    if (!admission) {
+      co_return admission;
+    }
+    // Anyone with the standing invite could offer other stewards, so the first ones must be the sponsor's.
+    Papers papers(*runtime, {.seed = seed, .admission = *admission, .is_client = true});
+    if (!co_await fetch_orders(&lobby, &papers, sponsor) || bytes_of(papers.ledger().mandate()) != welcome.mandate()) {
+      continue;
+    }
+    if (!co_await papers.is_saved_by(runtime->clock.now() + (kTries * kCallTime))) {
+      co_return Failure{Failure::Kind::busy, "cannot save the network's orders; is the disk full?"};
+    }
+    co_return admission;
+  }
+  co_return Failure{Failure::Kind::busy,
+                    fmt::format("the peer at {}, which made this invite, does not answer. It must run while the invite "
+                                "is first used",
+                                sponsor.text())};
+}
+
+}  // namespace mosaic::members

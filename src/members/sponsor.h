@@ -1,0 +1,45 @@
+#pragma once
+
+#include "members/lobby.h"
+#include "members/papers.h"
+#include "search/outcome.h"
+
+namespace mosaic::members {
+
+// Makes invites that run out, and exchanges them for cards. Only this peer counts their uses, in its file `tickets`.
+class Sponsor {
+ public:
+  static constexpr uint64_t kMaxUses = 10'000;
+
+  struct Terms {
+    Role role = Role::hold;
+    uint64_t uses = 1;
+    std::chrono::sys_seconds expires;
+  };
+
+  // Throws UnreadableFile.
+  Sponsor(Lobby& lobby, const Papers& papers);
+
+  // Fails unless the stewards have made this peer a sponsor. The ticket is durable on return.
+  Task<search::Outcome<Ticket>> make_ticket(Terms terms, Time deadline);
+  bool has_made(const InviteId& invite) const { return place_of(invite) < tickets_.tickets_size(); }
+
+ private:
+  // Past the last if there is no such ticket.
+  int place_of(const InviteId& invite) const;
+  Card card_of(const wire::TicketsFile::Ticket& ticket, const PublicKey& key = {}) const;
+  wire::Welcome::Refusal refusal_of(const wire::TicketsFile::Ticket& ticket, const MemberId& joiner) const;
+  Task<> answer(transport::Request request);
+
+  Runtime& runtime_;
+  const Papers& papers_;
+  wire::TicketsFile tickets_;
+  KeptFile file_;
+  TaskScope answering_;
+};
+
+// The joiner's side, for a peer that does not run yet. It also leaves the sponsor's orders on the disk. A repeat with
+// the same key costs no further use.
+Task<search::Outcome<Admission>> redeem(Runtime* runtime, Ticket ticket, Seed seed, Address sponsor);
+
+}  // namespace mosaic::members

@@ -1,0 +1,176 @@
+#include "members/warden.h"
+
+#include <fmt/core.h>
+
+#include <ranges>
+
+#include "dht/config.h"
+#include "members/ask_each.h"
+#include "members/cuts.h"
+
+namespace mosaic::members {
+namespace {
+
+constexpr transport::Method kSeats{72, transport::Priority::write};
+
+constexpr Duration kGapBetweenCuts = 1s;
+// Each holder waits up to a second longer for every holder that there is, so about one steps in each second.
+constexpr Duration kStepInAfter = 10s;
+
+template <typename Ids>
+void add_ids(Ids& ids, const std::vector<dht::PeerInfo>& peers) {
+  for (const dht::PeerInfo& peer : peers) {
+    ids.Add(static_cast<uint64_t>(peer.id));
+  }
+}
+
+}  // namespace
+
+Warden::Warden(Runtime& runtime, transport::Rpc& rpc, dht::Dht& dht, Papers& papers, Roll& roll)
+    : runtime_(runtime), rpc_(rpc), dht_(dht), papers_(papers), roll_(roll) {
+  rpc.serve(kSeats, [this](const transport::Request& request) { request.reply(own_seats().SerializeAsString()); });
+}
+
+bool Warden::may_act() const {
+  return papers_.key() && !dht_.directory().peers().is_client() && papers_.ledger().admits(papers_.card());
+}
+
+bool Warden::has_work() const {
+  const Bans bans = papers_.bans();
+  return (!bans.is_complete(papers_.ledger()) || !bans.spared.empty()) && may_act();
+}
+
+void Warden::stand_by() {
+  if (watching_.size() == 0) {
+    watching_.spawn(watch());
+  }
+}
+
+Task<> Warden::watch() {
+  while (has_work()) {
+    const Duration turn = 1s * runtime_.random.below(dht_.directory().peer_count() + 1);
+    const bool is_in_charge = papers_.key()->fingerprint() == own_fingerprint_;
+    co_await Sleep(runtime_.clock, is_in_charge ? kGapBetweenCuts : kStepInAfter + turn);
+    if (has_work() && (is_in_charge || runtime_.clock.now() >= papers_.key_made() + kStepInAfter)) {
+      co_await cut_once();
+    }
+  }
+}
+
+Task<bool> Warden::carry_out() {
+  const bool has_cut = co_await cut_once();
+  watching_.cancel_all();
+  stand_by();
+  co_return has_cut;
+}
+
+Task<bool> Warden::cut_once() {
+  const Ledger& ledger = papers_.ledger();
+  const uint64_t digest = papers_.digest();
+  const Bans before = papers_.bans();
+  if (!dht_.directory().covers_ring()) {
+    co_return false;
+  }
+  Bans bans = before;
+  std::ranges::copy(ledger.expulsions() | std::views::keys, std::inserter(bans.expulsions, bans.expulsions.end()));
+  if (bans.expulsions != before.expulsions) {
+    for (const Sighting& seen : co_await roll_.ask_all()) {
+      const Dismissed holder{seen.standing, seen.peer};
+      if (seen.holds != 0 && bans.shuts_out(holder, ledger) && !before.shuts_out(holder, ledger)) {
+        bans.spared.insert(holder);
+      }
+    }
+  }
+  const std::vector<wire::Seats::Range> ranges = co_await ranges_at_stake(bans.dismissed_peers());
+
+  Bans at_once;
+  for (const auto& [id, order] : ledger.expulsions()) {
+    if (order.expulsion().at_once()) {
+      at_once.expulsions.insert(id);
+    }
+  }
+  bans = bans.joined_with(at_once, ledger);
+  cut_what_can_go(bans, ranges, std::bind_front(&Warden::is_down, this));
+  // Another's cut meanwhile would make this one's counts wrong.
+  if (papers_.digest() != digest || before.covers(bans, ledger)) {
+    co_return false;
+  }
+  papers_.make_key(bans);
+  own_fingerprint_ = papers_.key()->fingerprint();
+  runtime_.log.info(
+      fmt::format("made a new key for an expulsion; expelled holders that are still needed: {}", bans.spared.size()));
+  co_return true;
+}
+
+// Routes name no witnesses. But a range whose four holders all stay keeps its copies and its majority anyway.
+Task<std::vector<wire::Seats::Range>> Warden::ranges_at_stake(std::set<dht::PeerId> dismissed) {
+  struct Report {
+    // The word of a peer that stays goes first, and then the later epoch.
+    std::pair<bool, dht::Epoch> weight;
+    dht::Epoch of_route = 0;
+    wire::Seats::Range range;
+  };
+  const dht::Directory& directory = dht_.directory();
+  const auto stays = [&](dht::PeerId id) { return !dismissed.contains(id) && !is_down(id); };
+  std::map<dht::Key, Report> reports;
+  std::set<dht::PeerId> informed;
+  bool needs_witnesses = false;
+  directory.routes().rows().ascend({}, [&](const dht::RouteRow& row) {
+    const std::span<const dht::PeerId> holders = directory.routes().holders(row);
+    if (!dismissed.empty() && (holders.size() < dht::kHolders || !std::ranges::all_of(holders, stays))) {
+      // Until somebody vouches for them, none of them counts as serving.
+      Report& report = reports[row.first] = {.of_route = row.epoch};
+      std::ranges::for_each(holders, [&](dht::PeerId id) { report.range.add_others(static_cast<uint64_t>(id)); });
+      if (const auto first = std::ranges::find_if(holders, stays); first != holders.end()) {
+        informed.insert(*first);
+      } else {
+        needs_witnesses = true;
+      }
+    }
+    return true;
+  });
+  std::vector<dht::PeerInfo> asked = directory.peers_near({}, directory.peer_count());
+  std::erase_if(asked, [&](const dht::PeerInfo& peer) { return !needs_witnesses && !informed.contains(peer.id); });
+  co_await ask_each(&runtime_.clock, &rpc_, std::move(asked), kSeats, [&](const auto& holder, std::string_view reply) {
+    wire::Seats seats;
+    seats.ParseFromArray(reply.data(), static_cast<int>(reply.size()));
+    for (const wire::Seats::Range& range : seats.ranges()) {
+      const std::pair weight(!dismissed.contains(holder.id), range.epoch());
+      const auto report = reports.find(dht::Key{range.first()});
+      if (report != reports.end() && range.epoch() >= report->second.of_route && weight >= report->second.weight) {
+        report->second.weight = weight;
+        report->second.range = range;
+      }
+    }
+  });
+  std::vector<wire::Seats::Range> ranges;
+  for (Report& report : reports | std::views::values) {
+    ranges.push_back(std::move(report.range));
+  }
+  co_return ranges;
+}
+
+bool Warden::is_down(dht::PeerId peer) const {
+  const dht::PeerRow* row = dht_.directory().peers().find(peer);
+  return row == nullptr || (row->gone() && !row->condition.leaving);
+}
+
+wire::Seats Warden::own_seats() const {
+  wire::Seats seats;
+  for (const dht::RangeStatus& held : dht_.status().ranges) {
+    if (!held.outdated) {
+      wire::Seats::Range& range = *seats.add_ranges();
+      range.set_first(static_cast<uint64_t>(held.range.first));
+      range.set_epoch(held.epoch);
+      // A holder without a lease cannot tell that they still serve.
+      const bool is_witness = std::ranges::count(held.witnesses, dht_.self()) > 0;
+      add_ids(held.answers_reads || is_witness ? *range.mutable_serving() : *range.mutable_others(), held.serving);
+      add_ids(*range.mutable_others(), held.filling);
+      add_ids(*range.mutable_others(), held.witnesses);
+      range.set_unanimous(held.unanimous);
+    }
+  }
+  return seats;
+}
+
+}  // namespace mosaic::members
