@@ -17,6 +17,7 @@ from .record import read_record
 from .region_faults import MACHINES_IN_REGIONS, RegionFaults
 from .report import report
 from .runs import RECORD_FILE, record_network, run_with_faults
+from .steward_faults import StewardFaults
 from .upgrade_faults import UpgradeFaults
 
 LONG_SIZES = ((3, 3), (5, 5), (12, 6), (32, 16), (104, 13))  # peers, machines
@@ -24,11 +25,13 @@ FAULTS_OF_COMMAND: dict[str, type[Faults]] = {
     "machines": MachineFaults,
     "regions": RegionFaults,
     "upgrades": UpgradeFaults,
+    "stewards": StewardFaults,
 }
 
 
 def _parse() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="tests/promises/check", description=__doc__)
+    parser.set_defaults(together=False)
     commands = parser.add_subparsers(dest="command", required=True)
     run = commands.add_parser("run", help="found a network on this machine, load it, apply faults and judge")
     run.add_argument("--peers", type=int, default=5)
@@ -44,21 +47,25 @@ def _parse() -> argparse.Namespace:
     upgrades = commands.add_parser("upgrades", help="rolling upgrades beside crashes; needs build/bin/mosaic-later")
     upgrades.add_argument("--peers", type=int, default=7)
     upgrades.set_defaults(machines=None, partitions=False, disks=False, upgrade_from=None)
+    stewards = commands.add_parser("stewards", help="expulsions and blocks, with a namespace for each peer")
+    stewards.add_argument("--peers", type=int, default=9)
+    stewards.set_defaults(machines=None, partitions=True, disks=False, upgrade_from=None)
     record = commands.add_parser("record", help="load a new network that runs elsewhere, and judge")
     record.add_argument("--peer", nargs="+", required=True, metavar="HOST:PORT", help="every peer's HTTP address")
     record.add_argument("--token-file", type=Path, required=True)
     record.add_argument("--seconds", type=float, default=300, help="faults must be over by then")
-    for command in (run, long, machines, regions, upgrades, record):
+    for command in (run, long, machines, regions, upgrades, stewards, record):
         command.add_argument("--dir", type=Path, required=True, help="a new folder, for the record and the logs")
         command.add_argument("--seed", type=int, default=1, help="decides the images and the faults, not the timing")
         command.add_argument("--rate", type=float, default=60, help="stories a second, of about 3 requests each")
-    for command in (run, long, machines, regions, upgrades):
+    for command in (run, long, machines, regions, upgrades, stewards):
         command.add_argument("--rounds", type=int, default=1, help="how often each fault is applied")
         command.add_argument("--faults", nargs="+", default=[], help="names from README.md (default: all)")
     for command in (run, long):
         command.add_argument("--wide", action="store_true", help="also edits, near twins, `recover` and other pasts")
         command.add_argument("--disks", action="store_true", help="also a disk for each machine; needs loop devices")
         command.add_argument("--upgrade-from", type=Path, metavar="PROGRAM", help="found the network with an older one")
+    run.add_argument("--together", action="store_true", help="with --upgrade-from: all peers stop for the upgrade")
     judge = commands.add_parser("judge", help="judge a record again")
     judge.add_argument("record", type=Path)
     judge.add_argument("--fault-times", type=Path, help="after `record`: a fault's start and end a line, in Unix time")
@@ -105,11 +112,14 @@ def main() -> bool:
         os.execvp(ISOLATE[0], [*ISOLATE, sys.executable, "-m", "promises", *sys.argv[1:]])
     options.dir.mkdir(parents=True)
     if options.command != "record":
+        os.environ["XDG_CONFIG_HOME"] = str(options.dir.resolve())  # Where `init` puts the steward's key.
         machines = options.machines or options.peers
         hosts = Namespaces(machines) if options.partitions or options.disks else Loopback()
         network = Processes(options.dir.resolve(), machines, hosts, options.disks, options.upgrade_from)
         kind = FAULTS_OF_COMMAND.get(options.command) or (MergeFaults if options.wide else Faults)
-        run_with_faults(network, options.peers, options.seed, options.rate, options.rounds, options.faults, kind)
+        run_with_faults(
+            network, options.peers, options.seed, options.rate, options.rounds, options.faults, kind, options.together
+        )
     else:
         token = options.token_file.read_text().strip()
         record_network(options.dir / RECORD_FILE, options.peer, token, options.seed, options.rate, options.seconds)

@@ -165,6 +165,12 @@ class Faults:
             self._restart([peer])
         self._observer.expect_service_at_each()
 
+    def upgrade_together(self) -> None:
+        self._kill("upgrade all", self._network.peers, signal.SIGTERM)
+        for peer in self._some(len(self._network.peers)):
+            peer.program = PROGRAM
+            peer.start()
+
     def kill_all_but_two(self) -> None:
         survivors = self._some(2)
         victims = [peer for peer in self._network.peers if peer not in survivors]

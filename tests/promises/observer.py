@@ -117,7 +117,7 @@ class Observer:
 
     def expect_directories(self, clients: Sequence[str] = ()) -> bool:
         """Each peer under load lists those peers and no other, apart from the `clients`, which nobody lists."""
-        live_ids = self._ids_of([at for at in self._workload.endpoints if at.address not in clients])
+        live_ids = self.ids_of([at for at in self._workload.endpoints if at.address not in clients])
         return self._expect_of_each(
             "every peer lists exactly the live peers",
             self._workload.endpoints,
@@ -139,7 +139,7 @@ class Observer:
 
     def expect_departed_to_stay_gone(self) -> None:
         """Judges each peer's first answer, since waiting would also pass a peer that is found dead anew."""
-        live_ids = self._ids_of(self._workload.endpoints)
+        live_ids = self.ids_of(self._workload.endpoints)
         returned: set[str] = set()
 
         def answers(at: Endpoint) -> bool:
@@ -151,7 +151,7 @@ class Observer:
         what = " ".join(["no departed peer is listed again", *sorted(returned)])
         self._recorder.mark("expectation", what=what, met=not returned)
 
-    def _ids_of(self, endpoints: Sequence[Endpoint]) -> set[str]:
+    def ids_of(self, endpoints: Sequence[Endpoint]) -> set[str]:
         ids: set[str] = set()
 
         def is_known(at: Endpoint) -> bool:

@@ -22,7 +22,14 @@ CALM_S = 2.0  # Before each fault, so that there is something new to lose.
 
 
 def run_with_faults(
-    network: Processes, peers: int, seed: int, rate: float, rounds: int, only: Sequence[str], kind: type[Faults]
+    network: Processes,
+    peers: int,
+    seed: int,
+    rate: float,
+    rounds: int,
+    only: Sequence[str],
+    kind: type[Faults],
+    upgrades_together: bool,
 ) -> None:
     """Founds the network. Each round applies every fault, or those named, in a new order, with recovery between."""
     with closing(Recorder(network.folder / RECORD_FILE, seed)) as recorder:
@@ -32,7 +39,9 @@ def run_with_faults(
         menu = {fault.__name__: fault for fault in faults.menu()}
         names, chance = list(only or menu), random.Random(seed)
         plan = [menu[name] for _ in range(rounds) for name in chance.sample(names, len(names))]
-        if network.older:
+        if network.older and upgrades_together:
+            plan.insert(len(plan) // 2, faults.upgrade_together)
+        elif network.older:
             plan.insert(len(plan) * 3 // 4, partial(faults.upgrade, 1))
             plan.insert(len(plan) // 8, partial(faults.upgrade, 0.5))
         try:
