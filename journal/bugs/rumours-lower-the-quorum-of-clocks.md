@@ -23,6 +23,12 @@ No random run met it, since a freeze there begins in a settled network. The mode
 | Need a far clock for a while after any far peer has gone. | With churn, a few peers with an odd label would be asked by every search. |
 | **Remember the quorum, by a look each second.** | It costs nothing unless the network has just fallen below four machines, or lost all other regions. |
 
-A peer that believes such a rumour for over 20 s, and keeps its leases all the while, is still misled. I found no fault that does that.
+**That fix was incomplete.** I had reasoned that a peer which lists the others as gone for longer has no lease. But the asker needs none: it can ask a holder that has one.
+I saw it only because my scenario, with one seed, no longer failed under the fix's own mutation. With six seeds, one failed without any mutation.
 
-**Tests.** `FrozenAfterAPartition.*`, and `ProofRules.ARumourThatTheOthersAreGoneLowersNoQuorum` with three mutations.
+So the quorum now also counts the machines and regions of the holders that routes name, alive or not, in a sample of 32 routes. A peer that is cut off keeps its old routes, however long that lasts.
+A network that has really shrunk decides new ones. The failing seed passes with that, and so do 120 more with one or two machines cut off, of which 87 reached a freeze that missed writes.
+
+A peer that knows neither the other machines nor a route that names them still asks for too few clocks. That takes machines which have only just joined.
+
+**Tests.** `FrozenAfterAPartition.*`, `ProofRules.ARumourThatTheOthersAreGoneLowersNoQuorum` and `ProofRules.ThoseThatAreLongGone…`, with five mutations.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "dht/config.h"
+#include "dht/directory/directory.h"
 
 namespace mosaic::dht {
 namespace {
@@ -22,13 +23,14 @@ constexpr Duration kNotableWait = 5ms;
 }  // namespace
 
 // A directory that has only begun to fill knows too few machines.
-ClockChoice::ClockChoice(Runtime& runtime, const transport::Rpc& rpc, const PeerTable& peers,
+ClockChoice::ClockChoice(Runtime& runtime, const transport::Rpc& rpc, const Directory& directory,
                          const ReplicaView& replicas, LatencyModel& latency)
     : runtime_(runtime),
       rpc_(rpc),
-      peers_(peers),
+      peers_(directory.peers()),
       replicas_(replicas),
       latency_(latency),
+      quorum_(runtime.clock, directory),
       confirm_until_(runtime.clock.now() + KeeperTime::kReach) {}
 
 bool ClockChoice::are_clocks_worth_asking() {

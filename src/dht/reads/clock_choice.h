@@ -13,7 +13,7 @@ namespace mosaic::dht {
 
 class ClockChoice {
  public:
-  ClockChoice(Runtime& runtime, const transport::Rpc& rpc, const PeerTable& peers, const ReplicaView& replicas,
+  ClockChoice(Runtime& runtime, const transport::Rpc& rpc, const Directory& directory, const ReplicaView& replicas,
               LatencyModel& latency);
 
   ClockQuorum quorum() const { return quorum_.get(); }
@@ -38,7 +38,7 @@ class ClockChoice {
   const PeerTable& peers_;
   const ReplicaView& replicas_;
   LatencyModel& latency_;
-  RecentQuorum quorum_{runtime_.clock, peers_};
+  RecentQuorum quorum_;
   Time confirm_until_;
   Time compare_at_;
   Time short_at_;

@@ -12,6 +12,8 @@ namespace mosaic::dht {
 class ClockQuorum {
  public:
   static constexpr size_t kLeastMachines = 4;
+  // Fewer peers in other regions would be a central server.
+  static constexpr size_t kPeersForEachFarOne = 20;
 
   explicit ClockQuorum(const PeerTable& peers)
       : own_region_(peers.self().region),
@@ -21,6 +23,10 @@ class ClockQuorum {
 
   // Where so many machines are asked anyway, half of them cost no time.
   void want_half_of(size_t machines) { wanted_machines_ = std::max(wanted_machines_, machines / 2); }
+  void want_far_clock() { lacks_far_clock_ = true; }
+  void want_some_of(size_t machines) {
+    wanted_machines_ = std::max(wanted_machines_, std::min(machines, kLeastMachines));
+  }
   void want_as_much_as(const ClockQuorum& other) {
     wanted_machines_ = std::max(wanted_machines_, other.wanted_machines_);
     lacks_far_clock_ |= other.lacks_far_clock_;
@@ -38,9 +44,6 @@ class ClockQuorum {
   bool is_complete() const { return machines_.size() >= wanted_machines_ && !lacks_far_clock_; }
 
  private:
-  // Fewer peers in other regions would be a central server.
-  static constexpr size_t kPeersForEachFarOne = 20;
-
   uint32_t own_region_;
   size_t wanted_machines_;
   bool lacks_far_clock_;

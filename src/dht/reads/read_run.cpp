@@ -43,7 +43,7 @@ ReadContext::ReadContext(Runtime& runtime, transport::Rpc& rpc, Directory& direc
       server(runtime.spare_cores, rpc, directory, replicas, time, counters),
       latency(runtime.clock, rpc, directory.self().region),
       choice(directory, latency, runtime.random),
-      clocks(runtime, rpc, directory.peers(), replicas, latency) {}
+      clocks(runtime, rpc, directory, replicas, latency) {}
 
 // The learned tail follows a rising load too slowly, and a hedge cannot help when all queues are long.
 Duration ReadContext::patience(const PeerInfo& holder) {

@@ -159,18 +159,40 @@ TEST(ProofRules, AFrozenRegionProvesNothing) {
   EXPECT_FALSE(Stage({.peers_in_a_region = 8}).believes_after_a_freeze(first(8)));
 }
 
-TEST(ProofRules, ARumourThatTheOthersAreGoneLowersNoQuorum) {
-  for (const uint32_t frozen : {3, 8}) {
-    for (Duration wait{}; wait < RecentQuorum::kKeptFor; wait += 3s) {
-      Stage stage({.peers_in_a_region = frozen < ClockQuorum::kLeastMachines ? 12 : frozen});
-      stage.world.run_for(wait);
-      stage.cut_off(first(frozen));
-      for (size_t peer = frozen; peer < stage.network.size(); ++peer) {
-        stage.network[0].directory.report_gone(stage.network.info(peer));
-      }
-      stage.world.run_for(2s);
-      EXPECT_FALSE(stage.believes_after_a_freeze(first(frozen))) << frozen << " after " << wait / 1s;
+// The first few are cut off, list the others as gone, and freeze some time later. Eight of them are a region.
+bool believes_after_a_rumour(uint32_t few, Duration before, Duration after, bool others_hold_nothing) {
+  Stage stage({.peers_in_a_region = few < ClockQuorum::kLeastMachines ? 12 : few});
+  if (others_hold_nothing) {
+    for (uint64_t quarter = 0; quarter < 3; ++quarter) {
+      stage.network.assign({Key{quarter << 62}, 2}, 2, first(3));
     }
+    for (size_t holder = few; holder < kHoldersOfKeys; ++holder) {
+      stage.network.assign({key_of(holder), 5}, 2, {0});
+    }
+  } else {
+    stage.network.assign({Key{}, 2}, 2, first(3));  // So that they keep a keeper.
+  }
+  stage.world.run_for((2 * RecentQuorum::kKeptFor) + before);
+  stage.cut_off(first(few));
+  for (size_t peer = few; peer < stage.network.size(); ++peer) {
+    stage.network[0].directory.report_gone(stage.network.info(peer));
+  }
+  stage.world.run_for(after);
+  return stage.believes_after_a_freeze(first(few));
+}
+
+TEST(ProofRules, ARumourThatTheOthersAreGoneLowersNoQuorum) {
+  for (const uint32_t few : {3, 8}) {
+    for (Duration before{}; before < RecentQuorum::kKeptFor; before += 3s) {
+      EXPECT_FALSE(believes_after_a_rumour(few, before, 4s, true)) << few << " after " << before / 1s;
+    }
+  }
+}
+
+TEST(ProofRules, ThoseThatAreLongGoneCountOnlyWhileRoutesNameThem) {
+  for (const uint32_t few : {3, 8}) {
+    EXPECT_FALSE(believes_after_a_rumour(few, 0s, 5 * RecentQuorum::kKeptFor, false)) << few;
+    EXPECT_TRUE(believes_after_a_rumour(few, 0s, 5 * RecentQuorum::kKeptFor, true)) << few;
   }
 }
 

@@ -147,8 +147,9 @@ TEST_P(FrozenMachines, MissNoOldImageWhenTheyLearnOfAHandoverDuringAnUpload) {
   EXPECT_TRUE(!answer || answer->partial() || !answer->results.empty());
 }
 
-TEST(FrozenAfterAPartition, MachinesThatHaveJustHeardThatTheOthersAreGoneGiveNoOldAnswer) {
-  Simulation simulation(1, {.peers = 21, .machines = 7});
+// Returns whether any peer was misled.
+bool freeze_after_a_rumour(uint64_t seed) {
+  Simulation simulation(seed, {.peers = 21, .machines = 7});
   Cluster& cluster = simulation.cluster;
   simulation.require_settling();
   cluster.set_links({.delay = 10ms});
@@ -165,17 +166,23 @@ TEST(FrozenAfterAPartition, MachinesThatHaveJustHeardThatTheOthersAreGoneGiveNoO
   const dht::Directory* misled = nullptr;
   const auto is_misled = [&](Address address) {
     misled = &cluster.peer_at(address)->node->dht().directory();
-    return misled->peers().machine_count() <= Freeze::kMostMachines;
+    return misled->peers().machine_count() < Freeze::kMostMachines;
   };
-  ASSERT_TRUE(simulation.world.run_until([&] { return std::ranges::any_of(others, is_misled); }, 1min));
+  if (!simulation.world.run_until([&] { return std::ranges::any_of(others, is_misled); }, 30s)) {
+    return false;
+  }
   std::vector<Peer*> listed = cluster.running();
   std::erase_if(listed, [&](Peer* peer) { return misled->is_gone(peer->node->dht().self().id); });
   Freeze freeze(simulation, listed);
   freeze.write_meanwhile(images, 15s);
-  ASSERT_GT(freeze.writes_missed(), 0);
   freeze.thaw();
   simulation.run_for(3s);
-  EXPECT_EQ(simulation.checker.violation(), std::nullopt);
+  EXPECT_EQ(simulation.checker.violation(), std::nullopt) << "seed " << seed;
+  return freeze.writes_missed() > 0;
+}
+
+TEST(FrozenAfterAPartition, MachinesThatHaveJustHeardThatTheOthersAreGoneGiveNoOldAnswer) {
+  EXPECT_GT(std::ranges::count_if(std::array{1, 2, 3, 4, 5, 6}, freeze_after_a_rumour), 0);
 }
 
 }  // namespace
