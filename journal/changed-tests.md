@@ -300,8 +300,9 @@ It read the later ones as they came.
 | `ProbesTravelWithTheCandidates` | Its image is no longer read early | stricter: it could not fail |
 | `test_raw_files.py` | A raw file with a preview is read, and one without is still refused | as strict |
 | `DistantFill.*` | The filler must have every entry before it serves | stricter: the mutation `unanswered-page-skipped` passed them, since a later comparison fetched the page |
+| `AClosingMarkCountsForOneOpening` | It also restarts after the opening's checkpoint | stricter: `mark-counts-twice` passed it, since a second log voids a mark too |
 
-The reader changed these two itself.
+The reader changed these two itself, and another model reviewed that.
 
 | test | change | why |
 | --- | --- | --- |

@@ -27,7 +27,7 @@ No random run met it, since a freeze there begins in a settled network. The mode
 I saw it only because my scenario, with one seed, no longer failed under the fix's own mutation. With six seeds, one failed without any mutation.
 
 So the quorum now also counts the machines and regions of the holders that routes name, alive or not, in a sample of 32 routes. A peer that is cut off keeps its old routes, however long that lasts.
-A network that has really shrunk decides new ones. The failing seed passes with that, and so do 120 more with one or two machines cut off, of which 87 reached a freeze that missed writes.
+A network that has really shrunk decides new ones. The failing seed passes with that, and so do 120 more with one or two machines cut off, of which 87 reached a freeze that missed writes. Without the rule for machines, 10 of those fail.
 
 A peer that knows neither the other machines nor a route that names them still asks for too few clocks. That takes machines which have only just joined.
 

@@ -59,15 +59,20 @@ void refill(StoreRig& rig) {
 constexpr uint64_t kRun = 7;
 
 TEST(StoreDamage, AClosingMarkCountsForOneOpening) {
-  StoreRig rig;
-  fill(rig);
-  rig.world.run(rig.store->close(kRun));
-  rig.cut_power();
-  rig.open();
-  EXPECT_EQ(rig.store->closed_by(), kRun);
-  ASSERT_TRUE(rig.sync());
-  rig.restart();
-  EXPECT_EQ(rig.store->closed_by(), 0);
+  for (const bool ends_its_checkpoint : {false, true}) {
+    StoreRig rig;
+    fill(rig);
+    rig.world.run(rig.store->close(kRun));
+    rig.cut_power();
+    rig.open();
+    EXPECT_EQ(rig.store->closed_by(), kRun);
+    ASSERT_TRUE(rig.sync());
+    if (ends_its_checkpoint) {
+      rig.settle();
+    }
+    rig.restart();
+    EXPECT_EQ(rig.store->closed_by(), 0);
+  }
 }
 
 TEST(StoreDamage, AClosingMarkHidesNoLoss) {
