@@ -25,3 +25,48 @@ So the check could not see the central rule go. Its machines thaw while cut off,
 | Cut off five machines, and freeze three of them for 7 s | Chosen. The two that ran on can still tell the time, and the side has too few voters to say that anyone was dropped. |
 
 A starved or newly started peer confirms every search, and would pass any freeze. So each victim must now first count a search that rested on leases.
+
+## What the checks found
+
+| finding | found by | outcome |
+| --- | --- | --- |
+| [Two frozen machines returned removed listings](bugs/rumours-lower-the-quorum-of-clocks.md) just after a partition | a scenario, from a hint in another failure's trace | fixed, at the second try |
+| A search waited beyond its deadline for a slow machine's clock, and a recheck gave up before the holder's voters did | seeds 5001244, 5004176 and 5004205 | both fixed by their author |
+| [A restore in a busy network reports too few listings](bugs/restore-counts-only-the-last-try.md) | a flaky test, starved on purpose | open; the data is right |
+| No test of a fill noticed a skipped page, and none a closing mark that counts twice | mutations | [tests tightened](changed-tests.md#from-7690c5c-on) |
+| No test of members noticed an old key that still opens, or that two sides' keys make no third | mutations | handed to their author |
+
+Reading the fills, the trust in a cleanly stopped peer and the levels found nothing. Reading the blocks found that a page of blocked publishers could hide a later one from a search, which its author fixed.
+
+## The simulator's other failures
+
+None lost a write or gave a wrong answer. A seed replays only on its commit.
+
+| seeds | commit | report | cause |
+| --- | --- | --- | --- |
+| 5003053, and five of 5008001 to 5008115, `--wide freeze --uneven` | 073ab643, ba4e4cc2 | a peer keeps a removed record | The check came too early. That peer was suspended beside four serving holders. With that counted as unsettled, 5003053 kept its trace and passed 8 s later |
+| 5009047, 5012027, 5015695, uneven | ba4e4cc2, 21c7121d, 9e9f6922 | a publish takes over 5 s | The slow machine had four of seven votes, which is a known issue |
+| 5013034, `--wide freeze --uneven` | 21c7121d | the same | The slow peer held every range, apparently as the only one on a second machine. Such a holder stays by design |
+| 5009180, `--uneven` | ba4e4cc2 | the same | Syncs of up to 580 ms got nobody suspended |
+| 5006354 | 073ab643 | the same | Of four peers, a healthy one was suspended beside a thin line. The slow one then could not be |
+| 5007040, `--wide --uneven`, over 100 peers | 073ab643 | repairs go on after 5 minutes | After a peer joined, ranges moved one every 2 s, nearly all of them once |
+| 5003040, `--wide freeze --uneven`, over 100 peers | 073ab643 | aborted | It used up the campaign's 16 GiB. Most sampled allocations were checkpoints: a simulated log has 16 KiB, and each new one begins with all notes |
+| 5012040, `--wide --uneven`, over 100 peers | 21c7121d | over 300 s of CPU | not traced |
+| 5008035, 5009314, uneven | ba4e4cc2 | a search is not complete | not traced. No seed has reported that since the two fixes above |
+
+`test_a_restart_does_not_revive_an_invitation` had failed once. It passed 52 of 52 runs, 24 of them starved, so that is not traced.
+
+## What ran
+
+The machine was shared, with a load of 100 to 150 on 32 cores. Real peers had five cores on which all else had idle priority, and their folders were in memory.
+
+| `tests/promises/check` | peers | commit | seed | searches answered | publishes saved | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| `regions`, the five earlier faults | 24 | 073ab643 | 5001 | 12,826 | 3,680 | kept |
+| `regions` | 108 | 073ab643 | 5010 | 25,409 | 4,777 | kept |
+| `upgrades`, three faults | 7 | 073ab643 | 5002 | 5,573 | 1,180 | kept |
+| `upgrades` | 9 | ba4e4cc2 | 5020 | 4,336 | 896 | kept |
+| `run --wide`, nine faults of restarts, `recover` and restores | 12 | ba4e4cc2 | 5021 | 31,657 | 8,543 | kept |
+| `run --partitions --disks`, all 37 faults | 5 | 21c7121d | 5030 | 43,283 | 12,851 | kept |
+| `regions` | 24 | 21c7121d | 5031 | 20,135 | 5,786 | kept |
+| `stewards` | 100 | 9e9f6922 | 5050 | 5,623 | 1,404 | kept |

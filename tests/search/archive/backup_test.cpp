@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "dht/common_wire.h"
 #include "dht/directory/directory.h"
 #include "search/forks/forks.pb.h"
@@ -116,6 +118,30 @@ TEST(Restore, BringsBackOnlyOwnListingsThatWereRemoved) {
   EXPECT_EQ(network.thumbnail(1), "thumbnail");
   network.end(1);
   EXPECT_FALSE(network.finds(1));
+}
+
+TEST(Restore, WouldCountWhatABusyTryHasBroughtBack) {
+  BackedUpNetwork network;
+  network.add(1, {.name = "1"});
+  const Backup backup = network.back_up();
+  const PublisherKey key(RecordNetwork::kOurKey);
+  Node& node = network.node(kOurs);
+  size_t miscounted = 0;
+  for (Duration limit = 1ms; limit < 1s; limit = limit * 5 / 4) {
+    network.end(1);
+    size_t counted = 0;
+    for (const CopiedItem& item : backup) {
+      for (const Duration allowed : {limit, Duration(10s)}) {
+        const Outcome<Absorbed> absorbed =
+            network.world.run(node.restorer().bring_back(item, &key, &node.records(), network.in(allowed, kOurs)));
+        counted += absorbed ? absorbed->brought_back : 0;
+      }
+    }
+    ASSERT_TRUE(network.finds(1));
+    miscounted += counted == 1 ? 0 : 1;
+  }
+  // An expected failure: see journal/bugs/restore-counts-only-the-last-try.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(miscounted, 0), "miscounted");
 }
 
 TEST(Restore, CarriesARecordThatIsLargerThanAMessage) {
