@@ -40,10 +40,10 @@ def pairs_by_kind(searches: list[Search], unrelated: int) -> Pairs:
     return {kind: group for kind, group in pairs.items() if group}
 
 
-def compare(program: Path, folder: Path, cache: Path, pairs: Pairs) -> dict[str, NDArray[np.float64]]:
+def compare(program: Path, folder: Path, cache: Path, pairs: Pairs, *flags: str) -> dict[str, NDArray[np.float64]]:
     """What compare_pairs prints, for each kind."""
     lines = "".join(f"{query} {stored}\n" for group in pairs.values() for query, stored in group)
-    command = [program, cache.resolve()]
+    command = [str(program), str(cache.resolve()), *flags]
     output = subprocess.run(command, input=lines, cwd=folder, text=True, stdout=subprocess.PIPE, check=True).stdout
     rows = iter(output.splitlines())
     return {kind: np.loadtxt(islice(rows, len(group)), ndmin=2) for kind, group in pairs.items()}

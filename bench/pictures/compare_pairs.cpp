@@ -23,6 +23,8 @@
 namespace mosaic {
 namespace {
 
+using Compare = decltype(&vision::compare);
+
 constexpr uint16_t kCloseDistance = 150;
 constexpr int kThreads = 8;
 
@@ -81,9 +83,9 @@ void load_all(std::map<std::string, Coded>& pictures, const std::filesystem::pat
   });
 }
 
-std::string report(const Coded& query, const Coded& stored) {
+std::string report(Compare compare, const Coded& query, const Coded& stored) {
   const auto start = std::chrono::steady_clock::now();
-  const vision::Evidence evidence = vision::compare(query.view(), stored.view());
+  const vision::Evidence evidence = compare(query.view(), stored.view());
   const std::chrono::duration<double, std::micro> took = std::chrono::steady_clock::now() - start;
   std::vector<uint16_t> distances(stored.codes.size());
   const auto close = std::ranges::count_if(query.codes, [&](const vision::Code& code) {
@@ -94,7 +96,7 @@ std::string report(const Coded& query, const Coded& stored) {
                      evidence.spread, close, took.count(), fmt::join(evidence.signs, " "));
 }
 
-void run(const std::filesystem::path& cache) {
+void run(Compare compare, const std::filesystem::path& cache) {
   std::filesystem::create_directories(cache);
   std::map<std::string, Coded> pictures;
   std::vector<std::pair<const Coded*, const Coded*>> pairs;
@@ -103,7 +105,7 @@ void run(const std::filesystem::path& cache) {
   }
   load_all(pictures, cache);
   std::vector<std::string> lines(pairs.size());
-  in_parallel(pairs.size(), [&](size_t i) { lines[i] = report(*pairs[i].first, *pairs[i].second); });
+  in_parallel(pairs.size(), [&](size_t i) { lines[i] = report(compare, *pairs[i].first, *pairs[i].second); });
   fmt::print("{}", fmt::join(lines, ""));
 }
 
@@ -111,12 +113,13 @@ void run(const std::filesystem::path& cache) {
 }  // namespace mosaic
 
 int main(int argc, char** argv) {
-  if (argc != 2) {
-    std::cerr << "Usage: compare_pairs FEATURE_CACHE_FOLDER < PAIRS\n";
+  const bool as_photograph = argc == 3 && std::string_view(argv[2]) == "--as-photograph";
+  if (argc != 2 && !as_photograph) {
+    std::cerr << "Usage: compare_pairs FEATURE_CACHE_FOLDER [--as-photograph] < PAIRS\n";
     return 2;
   }
   try {
-    mosaic::run(argv[1]);
+    mosaic::run(as_photograph ? mosaic::vision::compare_as_photograph : mosaic::vision::compare, argv[1]);
   } catch (const std::exception& error) {
     std::cerr << error.what() << '\n';
     return 1;

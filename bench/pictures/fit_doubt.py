@@ -1,4 +1,4 @@
-"""Fits the weights of src/vision/doubt.cpp anew to sets from the make_*.py beside it, and prints them.
+"""Fits the weights of `doubt_from` in src/vision/doubt.cpp anew to sets from the make_*.py beside it, and prints them.
 
 It starts from the weights in that file. To try a further sign, add it there with a weight of 0.
 """
@@ -85,10 +85,8 @@ class Way:
 
 
 def present_ways() -> list[Way]:
-    ways = []
-    for name, constant, rest in re.findall(
-        r"(\w+) =\s+odds\(\s*(\S+),(.*?);", (SOURCE / "doubt.cpp").read_text(), re.DOTALL
-    ):
+    ways, source = [], (SOURCE / "doubt.cpp").read_text().partition("doubt_of_photograph")[0]
+    for name, constant, rest in re.findall(r"(\w+) =\s+odds\(\s*(\S+),(.*?);", source, re.DOTALL):
         signs, weights = zip(*re.findall(r"k(\w+), (\S+?)}", rest), strict=True)
         ways.append(Way(name, list(map(SIGNS.index, signs)), np.array([*map(float, weights), float(constant)])))
     return ways

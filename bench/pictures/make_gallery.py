@@ -1,7 +1,7 @@
 """Makes a set like make_set.py's from scans of works, and real photographs of the walls on which they hang.
 
 Which work a photograph shows is found by OpenCV's SIFT, with over ten times our features. Each such photograph is
-searched for as it is, and cut down to the work and some wall, as a visitor would have taken it.
+searched for as it is, and cut down to the work with and without some wall, as a visitor would have taken it.
 """
 
 from dataclasses import dataclass
@@ -25,6 +25,8 @@ LEAST_SHOWN = 0.6
 MOST_STRETCH = 1.5
 # A whole photograph is searched for if the work fills this share of it.
 LEAST_SHARE = 0.15
+# The least and the most wall around a work, as shares of its size.
+MARGINS = {"gallery": (0.05, 0.35), "gallery_close": (-0.03, 0.05)}
 
 
 @dataclass(frozen=True)
@@ -77,9 +79,11 @@ class GalleryMaker(Maker):
             if (box := box_of(described_scan(scan), photo)) is None:
                 continue
             size = box[1] - box[0]
-            margins = rng.uniform(0.05, 0.35, (2, 2)) * [[-1], [1]] * size.mean()
-            (left, top), (right, bottom) = (box + margins).clip(0).astype(int)
-            queries = {"gallery": photo.picture[top:bottom, left:right]}
+            queries = {}
+            for kind, margins in MARGINS.items():
+                cut = box + rng.uniform(*margins, (2, 2)) * [[-1], [1]] * size.mean()
+                (left, top), (right, bottom) = cut.clip(0).astype(int)
+                queries[kind] = photo.picture[top:bottom, left:right]
             if size.prod() >= LEAST_SHARE * photo.picture[..., 0].size:
                 queries["gallery_uncut"] = photo.picture
             for kind, query in queries.items():

@@ -66,6 +66,20 @@ Values detail_within(int reach, const Values& grey, cv::Size size) {
   return grey - blurred_and_turned(turned, size.height, size.width, reach);
 }
 
+// A colour film's base tints every part of it. The light table and the holder around it are white or black.
+bool has_orange_mask(const cv::Mat& rgba) {
+  constexpr size_t kStep = 7;
+  size_t orange = 0;
+  size_t other = 0;
+  for (size_t i = 0; i < rgba.total(); i += kStep) {
+    const auto [red, green, blue, alpha] = rgba.ptr<cv::Vec4b>()[i].val;
+    if (std::max(red, blue) > 40 && std::min(red, blue) < 200) {
+      ++(red > 1.35 * blue && red > 1.1 * green ? orange : other);
+    }
+  }
+  return 2 * orange * kStep > rgba.total() && orange > 6 * other;
+}
+
 }  // namespace
 
 // Photographs are mostly dark and warm, with a light top and small highlights.
@@ -95,7 +109,8 @@ bool may_be_negative(const cv::Mat& rgba) {
       share_above(0.002F, coarse) - share_above(0.002F, -coarse),
       std::tanh(25 * (colour[0] - colour[2])),
       std::tanh(25 * (colour[1] - colour[2]))};
-  return std::inner_product(signs.begin(), signs.end(), kWeights.begin(), 0.0) < kSureOfPositive;
+  return has_orange_mask(rgba) ||
+         std::inner_product(signs.begin(), signs.end(), kWeights.begin(), 0.0) < kSureOfPositive;
 }
 
 }  // namespace mosaic::extractor

@@ -95,6 +95,7 @@ class Differences {
     signs_[kInliers] = std::log(count_);
     signs_[kLowDistance] = log_distance(inliers_.size() / 10);
     signs_[kHighDistance] = log_distance(inliers_.size() * 85 / 100);
+    signs_[kStretch] = std::log(placement_.stretch_at(pairs_.front().query.centre));
     compare_neighbours(measure_misfits());
     measure_print();
     const Unmatched in_query = unmatched_in(query_);

@@ -39,6 +39,8 @@ enum Sign : uint8_t {
   kHighDistance,
   // Neighbours match equally well or badly, as where one part was changed.
   kPatchyDistance,
+  // One direction is scaled more than the other, which makes every match worse.
+  kStretch,
 
   // How far the inliers lie from their places, against what noise would explain.
   kUsualMisfit,

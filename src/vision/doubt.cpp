@@ -9,22 +9,29 @@ namespace {
 // That of six keypoints. However much a picture looks like print, it is no other picture for that alone.
 constexpr float kLeastGapSign = 2.35;
 
+struct Odds {
+  struct Term {
+    Sign sign;
+    float weight;
+  };
+
+  float operator()(float sum, std::initializer_list<Term> terms) const {
+    for (const auto& [sign, weight] : terms) {
+      sum += weight * signs[sign];
+    }
+    return sum;
+  }
+
+  const Signs& signs;
+};
+
 }  // namespace
 
 // Each line is one way to be another picture, as the logarithm of its odds. bench/pictures/fit_doubt.py prints them,
 // and journal/copy-verdict.md and the pages that it links to say from which pictures.
 float doubt_from(const Signs& signs) {
-  struct Term {
-    Sign sign;
-    float weight;
-  };
-  const auto odds = [&](float sum, std::initializer_list<Term> terms) {
-    for (const auto& [sign, weight] : terms) {
-      sum += weight * signs[sign];
-    }
-    return sum;
-  };
-  const float another_shot = odds(-13.67, {{kLargestSureGap, 5.46},
+  const Odds odds{signs};
+  const float another_shot = odds(-12.17, {{kLargestSureGap, 5.46},
                                            {kDrift, 35.91},
                                            {kStrays, 10.06},
                                            {kKin, -0.78},
@@ -121,6 +128,52 @@ float doubt_from(const Signs& signs) {
   const bool has_gap = signs[kLargestGap] >= kLeastGapSign;
   return has_gap ? std::max({anywhere, gap_with_inset, gap_in_page, gap_with_entries, gap_in_each_field, gap_on_stand})
                  : anywhere;
+}
+
+// bench/pictures/fit_photographs.py prints these. See journal/photographs-of-works.md.
+float doubt_of_photograph(const Signs& signs) {
+  const Odds odds{signs};
+  const float another_shot = odds(0.14, {{kMoved, 5.76},
+                                         {kHighMisfit, 2.54},
+                                         {kLargestSureGap, 2.18},
+                                         {kInliers, -3.25},
+                                         {kDrift, 31.31},
+                                         {kMostGapBlankness, -32.14},
+                                         {kBlankness, -24.67},
+                                         {kStretch, -5.91},
+                                         {kUsualMisfit, 2.67},
+                                         {kMostGapSquareness, 3.73}});
+  const float another_print = odds(-9.90, {{kSquareness, 9.53},
+                                           {kMostGapSquareness, 12.26},
+                                           {kKin, 2.71},
+                                           {kLostInGaps, -1.83},
+                                           {kSpareSpread, -15.38},
+                                           {kStretch, -5.84},
+                                           {kDrift, 23.68},
+                                           {kMoved, 3.96},
+                                           {kSwappedClarity, 7.06},
+                                           {kBlankness, -8.05}});
+  const float another_object = odds(-5.09, {{kSquareness, 13.91},
+                                            {kUnrepeated, -16.96},
+                                            {kStretch, -7.59},
+                                            {kSpareSpread, -13.34},
+                                            {kInliers, 1.59},
+                                            {kKin, -3.92},
+                                            {kMoved, 3.36},
+                                            {kGapBlankness, 16.29},
+                                            {kLargestSureGap, -3.20},
+                                            {kLargestGap, 2.16}});
+  const float shared_overlay = odds(1.29, {{kSpareSpread, -43.69},
+                                           {kInliers, 1.93},
+                                           {kUnrepeated, -14.06},
+                                           {kMoved, 4.07},
+                                           {kKin, -4.18},
+                                           {kSquareness, 3.86},
+                                           {kSwappedClarity, 5.23},
+                                           {kLostInGaps, -1.34},
+                                           {kUsualMisfit, -1.69},
+                                           {kDrift, 21.62}});
+  return std::max({another_shot, another_print, another_object, shared_overlay});
 }
 
 }  // namespace mosaic::vision

@@ -58,6 +58,8 @@ struct Evidence {
   Signs signs{};
   double doubt = 0;
   bool mirrored = false;
+  // It was judged as a photograph: a lens may have bent it, and glare or shade may hide much of it.
+  bool as_photograph = false;
   // Where the match lies. Empty without inliers.
   Area query_area;
   Area stored_area;
@@ -72,5 +74,8 @@ struct Evidence {
 
 // REQUIRES: both pictures have one keypoint for each code, and at most kMaxDescriptors.
 Evidence compare(const CodedPicture& query, const CodedPicture& stored);
+
+// What `compare` tries after a near miss, whatever comes of it. For fitting its weights.
+Evidence compare_as_photograph(const CodedPicture& query, const CodedPicture& stored);
 
 }  // namespace mosaic::vision

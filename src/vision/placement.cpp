@@ -4,6 +4,8 @@
 #include <cmath>
 #include <numbers>
 
+#include "vision/least_squares.h"
+
 namespace mosaic::vision {
 namespace {
 
@@ -15,50 +17,6 @@ constexpr double kArrowWeight = 0.5;
 // Of the wish for no perspective, which decides where the pairs are too few or too close together to tell.
 constexpr double kFlatnessWeight = 0.003;
 
-// Linear least squares, by the normal equations.
-class LeastSquares {
- public:
-  static constexpr size_t kUnknowns = 8;
-  // The coefficients of one equation, then its right side.
-  using Row = std::array<double, kUnknowns + 1>;
-
-  void add(const Row& equation, double weight = 1) {
-    for (size_t i = 0; i < kUnknowns; ++i) {
-      if (equation[i] != 0) {
-        add_multiple(rows_[i], equation, weight * equation[i]);
-      }
-    }
-  }
-
-  // The matrix is symmetric and positive, so elimination needs no pivoting.
-  std::optional<std::array<double, kUnknowns>> solve() {
-    for (size_t pivot = 0; pivot < kUnknowns; ++pivot) {
-      if (rows_[pivot][pivot] < 1e-12) {
-        return std::nullopt;
-      }
-      for (size_t i = 0; i < kUnknowns; ++i) {
-        if (i != pivot) {
-          add_multiple(rows_[i], rows_[pivot], -rows_[i][pivot] / rows_[pivot][pivot]);
-        }
-      }
-    }
-    std::array<double, kUnknowns> solution{};
-    for (size_t i = 0; i < kUnknowns; ++i) {
-      solution[i] = rows_[i].back() / rows_[i][i];
-    }
-    return solution;
-  }
-
- private:
-  static void add_multiple(Row& sum, const Row& row, double factor) {
-    for (size_t i = 0; i < sum.size(); ++i) {
-      sum[i] += factor * row[i];
-    }
-  }
-
-  std::array<Row, kUnknowns> rows_{};
-};
-
 }  // namespace
 
 Spot Spot::of(const Keypoint& keypoint) {
@@ -69,13 +27,13 @@ Spot Spot::of(const Keypoint& keypoint) {
           .arrow = {diameter * std::cos(angle), diameter * std::sin(angle)}};
 }
 
-Placement Placement::from_pair(const SpotPair& pair, bool mirrored) {
+Placement Placement::from_pair(const SpotPair& pair, bool mirrored, float widening) {
   const float flip = mirrored ? -1 : 1;
-  const Point from{pair.query.arrow.x, flip * pair.query.arrow.y};
+  const Point from = Placement({widening, 0, 0, 0, flip, 0, 0, 0, 1}).arrow_as_detected(pair.query);
   const Point to = pair.stored.arrow;
   const float cosine = from.dot(to) / from.squared_length();
   const float sine = ((from.x * to.y) - (from.y * to.x)) / from.squared_length();
-  Placement placement({cosine, -sine * flip, 0, sine, cosine * flip, 0, 0, 0, 1});
+  Placement placement({cosine * widening, -sine * flip, 0, sine * widening, cosine * flip, 0, 0, 0, 1});
   const Point shift = pair.stored.centre - placement.apply(pair.query.centre);
   placement.matrix_[2] = shift.x;
   placement.matrix_[5] = shift.y;
@@ -112,19 +70,21 @@ std::optional<Placement> Placement::fit(std::span<const SpotPair> pairs, std::sp
 
   const auto depth = [&](const SpotPair& pair) { return Point{matrix[6], matrix[7]}.dot(pair.query.centre) + 1; };
   const auto [nearest, farthest] = std::ranges::minmax(pairs, {}, depth);
-  if (depth(nearest) * kMaxForeshortening < depth(farthest) || !placement.plausible_at(pairs.front().query.centre)) {
+  const bool keeps_its_shape = placement.stretch_at(pairs.front().query.centre) < kMaxStretch;
+  if (depth(nearest) * kMaxForeshortening < depth(farthest) || !keeps_its_shape) {
     return std::nullopt;
   }
   return placement;
 }
 
-bool Placement::plausible_at(Point point) const {
+float Placement::stretch_at(Point point) const {
   constexpr float kStep = 0.01F;
   const Point across = apply(Spot{point, {kStep, 0}}).arrow;
   const Point down = apply(Spot{point, {0, kStep}}).arrow;
-  // With singular values a and b, these are a * b and a^2 + b^2.
   const float area = std::abs((across.x * down.y) - (across.y * down.x));
-  return across.squared_length() + down.squared_length() < area * (kMaxStretch + (1 / kMaxStretch));
+  // The mean of the stretch and its inverse.
+  const float mean = (across.squared_length() + down.squared_length()) / (2 * area);
+  return mean + std::sqrt(std::abs((mean * mean) - 1));
 }
 
 Point Placement::apply(Point point) const {
@@ -136,6 +96,14 @@ Point Placement::apply(Point point) const {
 Spot Placement::apply(const Spot& spot) const {
   const Point centre = apply(spot.centre);
   return {centre, apply(Point{spot.centre.x + spot.arrow.x, spot.centre.y + spot.arrow.y}) - centre};
+}
+
+// A keypoint points across an edge, and its size follows the area.
+Point Placement::arrow_as_detected(const Spot& spot) const {
+  const Point edge = apply(Spot{spot.centre, {-spot.arrow.y, spot.arrow.x}}).arrow;
+  const Point across{edge.y, -edge.x};
+  const float area = across.dot(apply(spot).arrow);
+  return across * std::copysign(std::sqrt(std::abs(area) / across.squared_length()), area);
 }
 
 // The adjugate: a homography's scale does not matter.

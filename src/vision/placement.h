@@ -43,8 +43,8 @@ struct SpotPair {
 // A homography.
 class Placement {
  public:
-  // The shift, turn and scaling that lays one spot on the other.
-  static Placement from_pair(const SpotPair& pair, bool mirrored);
+  // The shift, turn and scaling that lays one spot on the other, once the query has been made so many times as wide.
+  static Placement from_pair(const SpotPair& pair, bool mirrored, float widening = 1);
   // By least squares on the centres. The arrows count a little, so that pairs on one line still fix a placement.
   // Nothing if the result is one that no photograph or edit would give, such as a fold or a squashed strip.
   // `weights` are those of the centres: one for each pair, or none for 1 each.
@@ -52,13 +52,15 @@ class Placement {
 
   Point apply(Point point) const;
   Spot apply(const Spot& spot) const;
+  // The arrow that the keypoint would get in the placed picture. Under a stretch that is not its placed arrow.
+  Point arrow_as_detected(const Spot& spot) const;
+  // By how much one direction is scaled over another there: at least 1.
+  float stretch_at(Point point) const;
   Placement inverse() const;
   bool mirrored() const;
 
  private:
   explicit Placement(const std::array<float, 9>& matrix) : matrix_(matrix) {}
-
-  bool plausible_at(Point point) const;
 
   // By rows.
   std::array<float, 9> matrix_;
