@@ -6,6 +6,7 @@
 #include <numeric>
 #include <opencv2/core.hpp>
 #include <valarray>
+#include <vector>
 
 #include "extractor/colour_profile.h"
 
@@ -66,18 +67,31 @@ Values detail_within(int reach, const Values& grey, cv::Size size) {
   return grey - blurred_and_turned(turned, size.height, size.width, reach);
 }
 
-// A colour film's base tints every part of it. The light table and the holder around it are white or black.
+// A colour film's lightest parts are its orange base, and no part of it is dark. A light table or a holder around it
+// is white or black.
 bool has_orange_mask(const cv::Mat& rgba) {
-  constexpr size_t kStep = 7;
-  size_t orange = 0;
-  size_t other = 0;
+  constexpr size_t kStep = 37;
+  std::array<std::vector<uint8_t>, 3> channels;
   for (size_t i = 0; i < rgba.total(); i += kStep) {
-    const auto [red, green, blue, alpha] = rgba.ptr<cv::Vec4b>()[i].val;
-    if (std::max(red, blue) > 40 && std::min(red, blue) < 200) {
-      ++(red > 1.35 * blue && red > 1.1 * green ? orange : other);
+    if (const cv::Vec4b pixel = rgba.ptr<cv::Vec4b>()[i]; std::min(pixel[0], pixel[2]) < 200) {
+      for (int channel = 0; channel < 3; ++channel) {
+        channels[channel].push_back(pixel[channel]);
+      }
     }
   }
-  return 2 * orange * kStep > rgba.total() && orange > 6 * other;
+  const size_t count = channels[0].size();
+  if (5 * count * kStep <= 2 * rgba.total()) {
+    return false;
+  }
+  const auto lightest = [&](int channel) {
+    const auto place = channels[channel].begin() + static_cast<ptrdiff_t>(count * 95 / 100);
+    std::ranges::nth_element(channels[channel], place);
+    return *place;
+  };
+  const double red = lightest(0);
+  const size_t dark =
+      std::ranges::count_if(channels[0], [&](int value) { return value > 0.04 * red && value < 0.2 * red; });
+  return lightest(2) < 0.78 * red && lightest(1) < 0.93 * red && 40 * dark < count;
 }
 
 }  // namespace

@@ -51,7 +51,8 @@ LeastSquares::Row Bend::terms_at(Point point, size_t axis) const {
 
 Point Bend::straightened(Point point) const {
   const auto shift = [&](size_t axis) {
-    const double sum = std::inner_product(weights_[axis].begin(), weights_[axis].end(), terms_at(point, axis).begin(), 0.0);
+    const double sum =
+        std::inner_product(weights_[axis].begin(), weights_[axis].end(), terms_at(point, axis).begin(), 0.0);
     return std::isnan(sum) ? 0 : static_cast<float>(std::clamp(sum, -kMostShift, kMostShift));
   };
   return point + Point{shift(0), shift(1)};

@@ -9,6 +9,9 @@ namespace {
 // That of six keypoints. However much a picture looks like print, it is no other picture for that alone.
 constexpr float kLeastGapSign = 2.35;
 
+// That of a picture at 60% of its width.
+constexpr float kLeastSqueezeSign = 0.5;
+
 struct Odds {
   struct Term {
     Sign sign;
@@ -31,7 +34,7 @@ struct Odds {
 // and journal/copy-verdict.md and the pages that it links to say from which pictures.
 float doubt_from(const Signs& signs) {
   const Odds odds{signs};
-  const float another_shot = odds(-12.17, {{kLargestSureGap, 5.46},
+  const float another_shot = odds(-12.67, {{kLargestSureGap, 5.46},
                                            {kDrift, 35.91},
                                            {kStrays, 10.06},
                                            {kKin, -0.78},
@@ -130,7 +133,7 @@ float doubt_from(const Signs& signs) {
                  : anywhere;
 }
 
-// bench/pictures/fit_photographs.py prints these. See journal/photographs-of-works.md.
+// bench/pictures/fit_photographs.py prints these lines. See journal/photographs-of-works.md.
 float doubt_of_photograph(const Signs& signs) {
   const Odds odds{signs};
   const float another_shot = odds(0.14, {{kMoved, 5.76},
@@ -173,7 +176,11 @@ float doubt_of_photograph(const Signs& signs) {
                                            {kLostInGaps, -1.34},
                                            {kUsualMisfit, -1.69},
                                            {kDrift, 21.62}});
-  return std::max({another_shot, another_print, another_object, shared_overlay});
+  // These are not fitted. The lines above let through pages unlike those that they were fitted to.
+  const float same_pixels = odds(3.5, {{kLowDistance, -1}});
+  const float swapped_inset = odds(-0.5, {{kSwappedLack, 1}});
+  const float any_print = signs[kStretch] < kLeastSqueezeSign ? odds(-4.2, {{kSquareness, 10}}) : another_print;
+  return std::max({another_shot, another_print, another_object, shared_overlay, same_pixels, swapped_inset, any_print});
 }
 
 }  // namespace mosaic::vision

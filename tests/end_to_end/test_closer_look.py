@@ -101,6 +101,12 @@ def test_a_negative_is_a_copy(search, photos):
     assert set(search(255 - photos[1])) == {"1"}
 
 
+def test_a_colour_negative_with_its_orange_mask_is_a_copy(search, photos):
+    for number, photo in enumerate(photos[:4]):
+        film = np.array([230, 150, 100]) / np.sqrt(1 + photo / 40)
+        assert set(search(film.astype(np.uint8))) == {str(number)}
+
+
 def test_a_published_negative_does_not_hide_its_positive(network, search, photos, tmp_path):
     network.peers[0].run("publish", save(255 - photos[1], tmp_path / "negative.jpg"))
     found = search(255 - photos[1])

@@ -93,6 +93,18 @@ cv::Mat rescanned(const cv::Mat& picture) {
   return scan;
 }
 
+cv::Mat through_wide_lens(const cv::Mat& work) {
+  const cv::Point2f middle = cv::Point2f(work.size()) / 2;
+  cv::Mat_<cv::Point2f> sources(work.size());
+  for (auto pixel = sources.begin(); pixel != sources.end(); ++pixel) {
+    const cv::Point2f out = cv::Point2f(pixel.pos()) - middle;
+    *pixel = middle + (out * (1.05 + (0.35 * out.dot(out) / middle.dot(middle))));
+  }
+  cv::Mat photograph;
+  cv::remap(work, photograph, sources, cv::noArray(), cv::INTER_LINEAR, cv::BORDER_CONSTANT, 200);
+  return photograph;
+}
+
 class Lookalikes : public testing::Test {
  protected:
   vision::Features features(const cv::Mat& grey) {
@@ -130,6 +142,26 @@ TEST_F(Lookalikes, TwoPhotographsInOneWebPageAreTwo) {
 }
 
 TEST_F(Lookalikes, TwoShotsOfASceneWithDepthAreTwo) { expect_only_a_rescan_to_be_a_copy(view_after(0), view_after(1)); }
+
+TEST_F(Lookalikes, AWorkThroughAWideLensIsACopyEitherWay) {
+  const vision::Features photograph = features(through_wide_lens(photograph_));
+  EXPECT_TRUE(compare_features(photograph, features(photograph_)).is_copy());
+  EXPECT_TRUE(compare_features(features(photograph_), photograph).is_copy());
+}
+
+TEST_F(Lookalikes, OneViewOfAStereoCardIsACopyOfIt) {
+  cv::Mat card;
+  cv::hconcat(view_after(0), view_after(1), card);
+  EXPECT_TRUE(compare_features(features(view_after(0)), features(card)).is_copy());
+  EXPECT_TRUE(compare_features(features(card), features(view_after(0))).is_copy());
+}
+
+TEST_F(Lookalikes, APictureAtHalfItsWidthIsACopyEitherWay) {
+  cv::Mat squeezed;
+  cv::resize(photograph_, squeezed, {}, 0.5, 1, cv::INTER_AREA);
+  EXPECT_TRUE(compare_features(features(squeezed), features(photograph_)).is_copy());
+  EXPECT_TRUE(compare_features(features(photograph_), features(squeezed)).is_copy());
+}
 
 TEST_F(Lookalikes, ALabelOnAPhotographLeavesItACopy) {
   cv::Mat labelled = photograph_.clone();
