@@ -1,6 +1,6 @@
 # Two peers behind a bad line get a sound holder suspended, once the third machine has died
 
-**Open. Found by** the tester of the fix for [a bad line after a death](bad-machine-after-a-death.md), a model. The build before that fix has it too.
+**Fixed. Found by** the tester of the fix for [a bad line after a death](bad-machine-after-a-death.md), a model. The build before that fix has it too.
 
 **How it showed.** Five peers run on machines a, a, b, b and c, under publishes. The one on c is killed, and 5 s later b's line begins to lose datagrams of over 1,100 bytes.
 Each range that a, b and b served ended up served by b alone, and all 60 searches at a, from 20 to 50 s later, were partial. The tester did not look for wrong answers.
@@ -19,6 +19,9 @@ But the rule binds both sides. The sound peers on a can probe only b's other pee
 | runs in which every publish was `busy`, with a deadline of 2 s | 0 | 5 |
 
 With two or three peers on a, in one run each, searches became complete, and publishes were `busy` either way.
-We left it out, since it stops all publishes where many succeed now, even when no range is served by a, b and b. We did not try letting the machine with more voters convict without a probe.
+We left it out, since it stops all publishes where many succeed now, even when no range is served by a, b and b.
 
-**Test.** The first of `tests/bugs/test_bad_machine_of_two.py`, a shortened form of the tester's script, is an expected failure. It may pass, since it depends on the placement. It failed in our 5 runs, and passed in one with a sound line.
+**Fix.** Without a third machine, judges that share one convict without a probe only if they have most of the votes. That is half of [the rule for two machines](bad-machine-of-two.md).
+With a, a, b and b nobody is suspended. Searches are complete, and publishes wait for the line, as the floor of two machines requires anyway.
+
+**Test.** The first of `tests/bugs/test_bad_machine_of_two.py`, which had failed in 5 runs of 5.

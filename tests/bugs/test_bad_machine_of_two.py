@@ -6,7 +6,7 @@ from contextlib import ExitStack
 
 from .faults import on_own_lines
 from .images import descriptors, near_copy
-from .marks import open_bug, takes_minutes
+from .marks import takes_minutes
 from .peers import found, settle
 from .timing import meanwhile, steadily
 
@@ -33,7 +33,6 @@ def keep_publishing(stack, peers):
 
 
 @takes_minutes(1)
-@open_bug("bad-machine-after-a-lone-death", sometimes=True)
 def test_searches_at_sound_peers_are_complete_after_the_third_machine_has_died(site):
     peers, lines = found_on_own_lines(site, "aabbc")
     with ExitStack() as stack:
@@ -46,7 +45,6 @@ def test_searches_at_sound_peers_are_complete_after_the_third_machine_has_died(s
 
 
 @takes_minutes(1)
-@open_bug("bad-machine-of-two", sometimes=True)
 def test_publishes_go_on_when_one_of_two_machines_has_a_bad_line(site):
     peers, lines = found_on_own_lines(site, "aaabb")
     with ExitStack() as stack:

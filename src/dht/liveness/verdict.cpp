@@ -32,6 +32,9 @@ uint32_t strikes_between(const Judge& one, const Judge& other) {
   return &one == &other ? 0 : one.against(other.member).line() + other.against(one.member).line();
 }
 
+// Holders behind one bad line get on well with each other, so they cannot vouch for it.
+enum class Jury : uint8_t { all, other_machines };
+
 // The judges of one range.
 class Panel {
  public:
@@ -50,7 +53,8 @@ class Panel {
   }
 
   bool finds_late(const Member& holder) const {
-    const bool is_convicted = is_blamed(holder) && !is_common_stall(holder) && !may_be_fault_of_judges(holder);
+    const auto convicts = [&](Jury jury) { return is_blamed(holder, jury) && !may_be_fault_of_judges(holder, jury); };
+    const bool is_convicted = (convicts(Jury::all) || convicts(Jury::other_machines)) && !is_common_stall(holder);
     return (is_convicted || is_shown_late(holder)) && !shares_upload_limit(holder);
   }
 
@@ -82,8 +86,10 @@ class Panel {
     return found == judges_.end() ? nullptr : &*found;
   }
 
-  auto judges_of(const Member& holder) const {
-    return judges_ | std::views::filter([&holder](const Judge& judge) { return &judge.member != &holder; });
+  auto judges_of(const Member& holder, Jury jury = Jury::all) const {
+    return judges_ | std::views::filter([&holder, jury](const Judge& judge) {
+             return jury == Jury::all ? &judge.member != &holder : judge.member.peer.machine != holder.peer.machine;
+           });
   }
 
   // What the member has told of the judge, if it is a judge too.
@@ -112,8 +118,8 @@ class Panel {
   }
 
   // Whether the holder is far later than two judges that are not overloaded are with each other.
-  bool is_blamed(const Member& holder) const {
-    auto others = judges_of(holder);
+  bool is_blamed(const Member& holder, Jury jury) const {
+    auto others = judges_of(holder, jury);
     std::optional<uint32_t> best_pair;
     for (const Judge& one : others) {
       for (const Judge& other : others) {
@@ -127,7 +133,7 @@ class Panel {
     const auto blames_line = [&](const Judge& judge) {
       const size_t bar = kStrikesOnLine + (kTimesTheBest * *best_pair);
       const size_t strikes = judge.against(holder).line();
-      return strikes >= bar || strikes + retort(holder, judge).line() >= bar * 3 / 2;
+      return strikes >= bar || (jury == Jury::all && strikes + retort(holder, judge).line() >= bar * 3 / 2);
     };
     // Only a first holder sees batches, so its word stands alone unless the fault may be its own.
     const auto blames_batches = [&](const Judge& judge) {
@@ -142,7 +148,7 @@ class Panel {
              (&judge.member == &holder || std::ranges::all_of(others, gets_on));
     };
     return best_pair && (std::ranges::all_of(others, blames_line) ||
-                         (*best_pair == 0 && std::ranges::any_of(judges_, blames_batches)));
+                         (jury == Jury::all && *best_pair == 0 && std::ranges::any_of(judges_, blames_batches)));
   }
 
   // Whether the holder has long been late for this peer, and itself has strikes against voters that this peer finds on
@@ -190,11 +196,12 @@ class Panel {
   }
 
   // Whether the other judges share one machine, whose own line may be at fault for all that this peer has seen of the
-  // voters elsewhere. Never without a voter on a third machine, since nothing else tells the two ends of a path apart.
-  bool may_be_fault_of_judges(const Member& holder) const {
+  // voters elsewhere. Without a third machine nothing tells the two ends of a path apart, and the one with most votes
+  // prevails.
+  bool may_be_fault_of_judges(const Member& holder, Jury jury) const {
     std::set<uint32_t> machines;
     bool is_about_a_line = false;
-    for (const Judge& judge : judges_of(holder)) {
+    for (const Judge& judge : judges_of(holder, jury)) {
       machines.insert(judge.member.peer.machine);
       is_about_a_line |= judge.against(holder).line() + retort(holder, judge).line() > 0;
     }
@@ -205,14 +212,22 @@ class Panel {
     const Time proof_counts_from = is_among_judges ? start_of_dispute_with(holder) : Time::min();
     bool has_third_machine = false;
     bool own_line_works = false;
+    int lead_in_votes = 0;
     for (const Member& voter : config_.members) {
-      if (voter.votes && !voter.suspended && &voter != &holder && !machines.contains(voter.peer.machine)) {
+      if (!voter.votes || voter.suspended) {
+        continue;
+      }
+      lead_in_votes += machines.contains(voter.peer.machine) ? 1 : -1;
+      if (&voter != &holder && !machines.contains(voter.peer.machine)) {
         has_third_machine |= voter.peer.machine != holder.peer.machine;
         own_line_works |= voter.peer.machine != self_.machine && is_line_proven(voter) &&
                           neighbours_[voter].probe_passed_at >= proof_counts_from;
       }
     }
-    return has_third_machine && (is_among_judges ? !own_line_works : own_line_works);
+    if (!has_third_machine) {
+      return lead_in_votes <= 0 && !(is_among_judges && own_line_works);
+    }
+    return is_among_judges ? !own_line_works : own_line_works;
   }
 
   // Whether the holder is held back by an upload limit much like this peer's, which would do no better in its place.
