@@ -271,8 +271,13 @@ void Replicator::flush() {
       }
     }
   }
+  // On a thin line the last message is late, so it must not always be the same holder's.
+  std::multimap<size_t, Message*, std::greater<>> by_strikes;
   for (auto& [incarnation, message] : messages) {
-    tasks_.spawn(pass_on(std::move(message), race));
+    by_strikes.emplace(context_.neighbours[incarnation].batches.size(), &message);
+  }
+  for (const auto& [strikes, message] : by_strikes) {
+    tasks_.spawn(pass_on(std::move(*message), race));
   }
   tasks_.spawn(sync(std::move(rounds), std::exchange(awaiting_sync_, {}), race));
 }
