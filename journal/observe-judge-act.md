@@ -1,0 +1,33 @@
+# Observe, judge, act
+
+This entry was written after the change, from its commits (93ad8d97, a9c0a443 and db4eb624) and from a review of 96fc6b6 by a model.
+
+## The problem
+
+The review counted twelve places that kept their own record of who is slow or silent, and 52 constants for suspension alone. `lateness.cpp` had grown from 309 lines to 526 in one round of fixes, each of which added a condition.
+It sent probes, kept strikes and judged. `Reconfigurer::plan` mixed calls, timers and policy. So only a whole network could test a rule.
+
+That hid a broken promise. The manual said that two silent voters lose their votes after 5 s, and a condition for mass outages made it 45 to 75 s. It took 150 real peers and 16 deaths to show it.
+
+## What was built
+
+| step | file | it has no |
+| --- | --- | --- |
+| observe | `liveness/probes` and the heartbeats fill `liveness/neighbours` | decision |
+| judge | `liveness/verdict` | I/O, clock or state |
+| decide | `placement/situation` says when, and `placement/plan` what | I/O or clock |
+| act | `placement/reconfigurer` | rule on who is suspended or replaced |
+
+The durations are in `timing.h`, mostly as multiples of the heartbeat, and `static_assert` states their order. A copy's flags became a variant, since they had allowed a leftover that was whole.
+
+The review proposed one function from verdicts and offers to the next configuration. `Plan` takes two steps instead: offers cost a round of calls, and most plans need none.
+
+## What it gained
+
+Each rule is a row in `verdict_test.cpp` or `plan_test.cpp`. Mending the promise above then took two lines of `situation.cpp` and [a few rows](outages.md).
+
+## What it did not
+
+- **It made nothing smaller.** `src/dht` had 17,943 lines before it and 18,102 after. Four files went and eleven came, each with its header.
+- `Confirmer`, `Proposer`, `Loads`, `LatencyModel`, `Detours`, `Links`, `PeerTable` and the auditor still keep their own records. They answer other questions, such as whom to ask first, and none of them suspends anybody.
+- It was meant to change no decision, with replayed seeds as the proof. No record of that comparison survives, so we do not claim it.
