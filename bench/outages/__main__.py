@@ -2,16 +2,19 @@
 
 import argparse
 import sys
+from collections.abc import Callable
+from functools import partial
 
 from isolation import enter_own_network
 
 from local_network import running_network
 
+from .copies import doze, lose_the_last_copy
 from .places import cut_off_a_tenth, lose_region, night
 from .sequences import die_in_a_row, fall_below_teams, restart_in_waves, restart_the_last_two
 from .stage import Stage
 
-SCENARIOS = {
+SCENARIOS: dict[str, Callable[[Stage], None]] = {
     "region": lose_region,
     "night": night,
     "tenth": cut_off_a_tenth,
@@ -19,6 +22,9 @@ SCENARIOS = {
     "waves": restart_in_waves,
     "last-two": restart_the_last_two,
     "shrink": fall_below_teams,
+    "doze": partial(doze, says_so=True),
+    "unannounced-doze": partial(doze, says_so=False),
+    "last-copy": lose_the_last_copy,
 }
 
 

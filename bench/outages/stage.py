@@ -38,6 +38,8 @@ class Stage:
         self.random = random.Random(seed)
         self.misses: list[str] = []
         self._restarted: dict[str, subprocess.Popen[bytes]] = {}
+        # Their first process ids may be another program's by now.
+        self._stopped: set[str] = set()
         self._reports: list[Path] = []
 
     def at(self, address: str) -> Peer:
@@ -48,7 +50,8 @@ class Stage:
         return [peer for peer in self.peers if peer.name not in names]
 
     def running(self) -> list[Peer]:
-        return [peer for peer in self.peers if peer.name in self._restarted or peer.is_running()]
+        """Or those that should be."""
+        return [peer for peer in self.peers if peer.name in self._restarted or peer.name not in self._stopped]
 
     def stop(self, peers: Sequence[Peer], how: signal.Signals = signal.SIGKILL) -> None:
         """Their disks stay."""
@@ -57,7 +60,8 @@ class Stage:
         for peer in peers:
             if process := self._restarted.pop(peer.name, None):
                 process.wait()
-        wait_for(lambda: not any(map(Peer.is_running, peers)), "peers to stop")
+        wait_for(lambda: all(peer.name in self._stopped or not peer.is_running() for peer in peers), "peers to stop")
+        self._stopped.update(peer.name for peer in peers)
 
     def start(self, peers: Sequence[Peer], *options: str) -> None:
         """It does not wait for them."""

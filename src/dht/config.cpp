@@ -4,6 +4,7 @@
 #include <set>
 
 #include "dht/common_wire.h"
+#include "dht/timing.h"
 
 namespace mosaic::dht {
 namespace {
@@ -71,6 +72,18 @@ bool Config::cannot_spare(const Member& member) const {
 bool Config::lists(const PeerInfo& peer) const {
   return std::ranges::any_of(history,
                              [&](const DiskSet& set) { return answers_for(peer, set, std::identity()).has_value(); });
+}
+
+std::vector<PeerInfo> Config::absentees(int64_t network_seconds) const {
+  std::vector<PeerInfo> absent;
+  if ((network_seconds - replaced_at) * 1s < kLongestSleep) {
+    std::ranges::copy_if(former_holders, std::back_inserter(absent), [this](const PeerInfo& former) {
+      return std::ranges::none_of(members, [&](const Member& member) {
+        return member.peer.id == former.id && (member.holds() || member.suspended);
+      });
+    });
+  }
+  return absent;
 }
 
 Route Config::route() const {
@@ -220,6 +233,10 @@ wire::Config to_wire(const Config& config) {
   out.set_knows_floor(!config.predates_floor);
   out.set_rebuild(config.rebuild);
   out.set_planned_at(config.planned_at);
+  for (const PeerInfo& peer : config.former_holders) {
+    *out.add_former_holders() = to_wire(peer);
+  }
+  out.set_replaced_at(config.replaced_at);
   return out;
 }
 
@@ -233,7 +250,8 @@ Config from_wire(const wire::Config& config) {
              .halves_take_turns = config.halves_take_turns(),
              .predates_floor = !config.knows_floor(),
              .rebuild = config.rebuild(),
-             .planned_at = config.planned_at()};
+             .planned_at = config.planned_at(),
+             .replaced_at = config.replaced_at()};
   for (const wire::Member& member : config.members()) {
     out.members.push_back({from_wire(member.peer()), static_cast<Role>(member.role()), member.admitted(),
                            member.votes(), member.retiring(), member.suspended(), member.suspensions()});
@@ -246,6 +264,9 @@ Config from_wire(const wire::Config& config) {
   }
   for (const uint64_t peer : config.steady_peers()) {
     out.steady_peers.push_back(PeerId{peer});
+  }
+  for (const wire::Peer& peer : config.former_holders()) {
+    out.former_holders.push_back(from_wire(peer));
   }
   return out;
 }

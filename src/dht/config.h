@@ -87,6 +87,10 @@ struct Config {
   uint64_t rebuild = 0;
   // By the NetworkClock, when its members were last chosen. It tells a returning holder the age of its copy.
   int64_t planned_at = 0;
+  // The holders from before absent ones were replaced, and when that last happened. One that comes back with its copy
+  // gets its place again. They have only `id` and `is_part_time`, and no promise rests on them.
+  std::vector<PeerInfo> former_holders;
+  int64_t replaced_at = 0;
 
   // The member that is this very run.
   std::optional<size_t> place_of(Incarnation incarnation) const;
@@ -111,6 +115,8 @@ struct Config {
   bool cannot_spare(const Member& member) const;
   // Whether recovery may need the peer's disk.
   bool lists(const PeerInfo& peer) const;
+  // The former holders that may still come back, by this reading of the NetworkClock.
+  std::vector<PeerInfo> absentees(int64_t network_seconds) const;
   // Leaves out retiring holders once they have been replaced, so that their going is no news.
   Route route() const;
 

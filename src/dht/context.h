@@ -108,6 +108,7 @@ inline constexpr Method kResign{16, Priority::control};
 inline constexpr Method kReach{17, Priority::control};
 inline constexpr Method kMuster{18, Priority::control};
 inline constexpr Method kHubWrite{19, Priority::write};
+inline constexpr Method kRescue{20, Priority::background};
 inline constexpr Method kMakeup{29, Priority::background};
 
 }  // namespace method

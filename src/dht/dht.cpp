@@ -6,14 +6,17 @@
 #include "dht/consensus/acceptor.h"
 #include "dht/consensus/leases.h"
 #include "dht/gossip/gossip.h"
+#include "dht/liveness/own_absences.h"
 #include "dht/placement/balancer.h"
 #include "dht/placement/founding.h"
+#include "dht/placement/homecoming.h"
 #include "dht/placement/leaving.h"
 #include "dht/placement/makeup_finder.h"
 #include "dht/placement/self_check.h"
 #include "dht/reads/reads.h"
 #include "dht/recovery/forced_recovery.h"
 #include "dht/recovery/leftovers.h"
+#include "dht/recovery/rescue.h"
 #include "dht/replication/filler.h"
 #include "dht/replication/hubs.h"
 #include "dht/replication/replicator.h"
@@ -105,10 +108,12 @@ struct Dht::Parts {
         makeup_finder(context, replicas),
         roll_call(context, replicas),
         recovery(context, replicas, surveyor),
-        leftovers(context, replicas),
+        leftovers(context, replicas, loads),
         reconfigurer(context, replicas, probes, loads, surveyor),
         balancer(context, replicas, loads, reconfigurer),
+        homecoming(context, replicas, loads, reconfigurer),
         filler(context, replicas, [this] { reconfigurer.review_soon(); }),
+        rescue(context, replicas, surveyor, loads, filler),
         detours(context,
                 [this](Incarnation late) {
                   context.neighbours.note_demand(context.now());
@@ -117,6 +122,7 @@ struct Dht::Parts {
         replicator(context, replicas, probes, detours),
         writer(context, detours),
         hubs(context, writer, admission) {
+    context.self.is_part_time = is_part_time();
     context.neighbours.on_news([this] {
       leases.follow_up_soon();
       reconfigurer.review_soon(kHeartbeatInterval / 10);
@@ -168,6 +174,8 @@ struct Dht::Parts {
     reconfigurer.review_soon();
   }
 
+  bool is_part_time() const { return options.is_part_time() || (options.counts_absences && absences.are_frequent()); }
+
   // All routine work shares one wake-up.
   Task<> tick_forever() {
     co_await context.store.sync();
@@ -175,7 +183,8 @@ struct Dht::Parts {
     // Peers that start together should not beat together.
     co_await Sleep(context.clock(), context.runtime.random.jitter(kHeartbeatInterval) / 2);
     while (true) {
-      context.self.is_part_time = options.is_part_time();
+      absences.tick();
+      context.self.is_part_time = is_part_time();
       replicas.tick();
       loads.tick();
       context.neighbours.tick(context.now(), context.rpc.is_congested());
@@ -186,6 +195,8 @@ struct Dht::Parts {
       leases.beat();
       send_trials(context, replicas, probes);
       filler.tick();
+      rescue.tick();
+      homecoming.tick();
       balancer.tick();
       reconfigurer.review_soon();
       co_await leases.next_beat();
@@ -243,6 +254,7 @@ struct Dht::Parts {
   Gate gate;
   Context context;
   Replicas replicas;
+  OwnAbsences absences{context.network_clock, context.store};
   Admission admission;
   Reads reads;
   Loads loads;
@@ -257,7 +269,9 @@ struct Dht::Parts {
   Leftovers leftovers;
   Reconfigurer reconfigurer;
   Balancer balancer;
+  Homecoming homecoming;
   Filler filler;
+  Rescue rescue;
   Detours detours;
   Replicator replicator;
   Writer writer;
@@ -366,6 +380,7 @@ Status Dht::status() const {
     const std::optional<size_t> mine = config.seat_of(self());
     caught_up &= parts_->has_caught_up(replica);
     status.recent_write_bytes += replica.recent_writes().bytes();
+    status.repairs_in_progress += parts_->leftovers.may_be_taken_back(replica) ? 1 : 0;
     if (!mine) {
       continue;
     }

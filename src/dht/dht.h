@@ -36,6 +36,8 @@ struct Options {
   bool client_only = false;
   // Whether this peer's machine is often asleep or off, and so sets no floor. It is asked every second.
   std::function<bool()> is_part_time = [] { return false; };
+  // Whether it is also part-time if it has often been away for hours.
+  bool counts_absences = true;
   // Lifts the floor of the ranges in which this run has a seat. See Config::needs_two_machines.
   bool allow_one_machine = false;
   // See ReadOptions.

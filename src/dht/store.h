@@ -12,9 +12,6 @@
 
 namespace mosaic::dht {
 
-// A store may forget an entry that only deletes another after this long.
-inline constexpr Duration kDeletionsKeptFor = 1h;
-
 // One peer's copy of its ranges. The layer above supplies it, because only that layer knows how to lay entries out.
 class Store {
  public:
@@ -39,6 +36,9 @@ class Store {
   virtual void scan(Key key, std::string_view name, Key last, const Visitor& visit) = 0;
   // Forgets every entry in the range, and gives the space back. A power cut may bring some of them back.
   virtual void drop(Range range) = 0;
+
+  // It may forget an entry that only deletes another after this long. The same for all of a network's stores.
+  virtual Duration keeps_deletions_for() const = 0;
 
   // Roughly what the range takes on disk. Cheap enough to call for every held range each second.
   virtual uint64_t bytes_in(Range range) const = 0;

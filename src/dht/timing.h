@@ -69,10 +69,12 @@ inline constexpr Duration kMostDoubt = 4 * kLease;
 inline constexpr Duration kUnseatAfter = 5s;
 // Give or take a quarter, so that a lost machine's hundreds of ranges are not all copied at once.
 inline constexpr Duration kReplaceAfter = 20s;
-// Most mass outages end sooner than this, and copying for them would be wasted and would scatter the teams.
-inline constexpr Duration kReplaceInOutageAfter = 3 * kReplaceAfter;
+// On top of that. Most mass outages end sooner, and copying for them would be wasted.
+inline constexpr Duration kGraceInOutage = 30s;
 // Only then may a range go down to three voters.
 inline constexpr Duration kGoneForGoodAfter = 45s;
+// A replaced holder that comes back within this time gets its ranges again.
+inline constexpr Duration kLongestSleep = 20h;
 
 static_assert(kLease + (3 * kTurnToAct) < kUnseatAfter, "a holder is suspended before it loses its vote");
 static_assert(kLease + kMostDoubt <= kReplaceAfter * 3 / 4, "and before it is replaced, whatever the doubt");

@@ -239,6 +239,8 @@ uint64_t DiskStore::room_bytes() const {
   return parts_->saver.accepts_entries() ? parts_->files.bytes_below(kRoomEndsAt) : 0;
 }
 
+Duration DiskStore::keeps_deletions_for() const { return parts_->options.tombstone_lifetime; }
+
 void DiskStore::on_loss(std::function<void(dht::Range)> handler) { parts_->loss_handler = std::move(handler); }
 
 Task<> DiskStore::close(uint64_t run) {

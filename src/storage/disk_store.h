@@ -67,6 +67,7 @@ class DiskStore final : public dht::Store {
   void drop(dht::Range range) override;
   uint64_t bytes_in(dht::Range range) const override;
   uint64_t room_bytes() const override;
+  Duration keeps_deletions_for() const override;
   void on_loss(std::function<void(dht::Range)> handler) override;
   Task<> close(uint64_t run) override;
   uint64_t closed_by() const override;

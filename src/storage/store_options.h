@@ -16,8 +16,9 @@ struct StoreOptions {
   // A log file ends at this size, and the postings in memory then move to a list file. Simulations use a few
   // kilobytes, so that short runs reach merging and compaction.
   uint64_t log_file_bytes = uint64_t{4} << 20;
-  // How long a posting's tombstone is kept, at least.
-  Duration tombstone_lifetime = dht::kDeletionsKeptFor;
+  // How long a posting's tombstone is kept, at least. A peer that is away for nearly as long must fetch its copies
+  // anew, so it outlasts a night.
+  Duration tombstone_lifetime = 24h;
   // How often every file is read through, to find damage before a search does.
   Duration scrub_interval = 24h;
   // The kinds of the entries that a removal may have to write. A full store takes them whatever their size.

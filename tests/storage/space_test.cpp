@@ -91,7 +91,7 @@ TEST(StoreSpace, RemovedPostingsAndThenTheirTombstonesLeaveTheDisk) {
   rig.save_tombstones(kWord, std::span(postings).first(9000));
   rig.settle();
   EXPECT_LT(rig.host.disk().used_bytes(), full * 2 / 5);
-  rig.world.run_for(50min);
+  rig.world.run_for(23h + 50min);
   EXPECT_TRUE(rig.contents() == rig.model);
 
   rig.world.run_for(20min);

@@ -134,8 +134,12 @@ void add_place_options(CLI::App& command, PeerSettings& settings) {
       ->type_name("NAME");
   settings.node.dht.is_part_time = [] { return real::share_of_time_asleep() > kPartTimeSleep; };
   command.add_flag_function(
-      "--part-time", [&settings](int64_t count) { settings.node.dht.is_part_time = [count] { return count > 0; }; },
-      "This machine is often off, so writes must not wait for it (default: if it sleeps)");
+      "--part-time",
+      [&settings](int64_t count) {
+        settings.node.dht.is_part_time = [count] { return count > 0; };
+        settings.node.dht.counts_absences = false;
+      },
+      "This machine is often off, so writes must not wait for it (default: if it has been)");
   command.add_flag("--always-confirm", settings.node.dht.always_confirm,
                    "Slower searches that stay right even if four or more machines are frozen together");
   command.add_flag("--allow-one-machine", settings.node.dht.allow_one_machine,

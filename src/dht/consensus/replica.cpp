@@ -2,14 +2,12 @@
 
 #include <utility>
 
-#include "dht/store.h"
-
 namespace mosaic::dht {
 namespace {
 
-constexpr Duration kCopyDatingInterval = kDeletionsKeptFor / 4;
-// The margin is for what the network's clock loses at restarts of all peers.
-constexpr Duration kStaleAfter = kDeletionsKeptFor * 5 / 6;
+constexpr Duration kCopyDatingInterval = 15min;
+// For a copy that was dated by a release which forgot deletions after an hour.
+constexpr Duration kFormerlyStaleAfter = 50min;
 
 bool keeps_holding(const wire::Successors& value, Incarnation holder) {
   return std::ranges::all_of(value.configs(), [&](const wire::Config& successor) {
@@ -47,6 +45,7 @@ Replica::Replica(Config config, Incarnation self, Time now, std::optional<Replic
   }
   if (earlier) {
     noted_.set_copy_current_at(earlier->noted_.copy_current_at());
+    set_copy_stale_at(earlier->copy_stale_at());
     copy_ = earlier->copy_;
     predates_run_ = earlier->predates_run_;
     recent_ = std::move(earlier->recent_);
@@ -195,11 +194,17 @@ void Replica::note_deletion() {
   recent_.forget_before(Time::max());
 }
 
-bool Replica::is_stale(int64_t network_seconds) const {
-  return noted_.copy_current_at() != 0 && (network_seconds - noted_.copy_current_at()) * 1s >= kStaleAfter;
+int64_t Replica::copy_stale_at() const {
+  return noted_.copy_stale_at() != 0 || noted_.copy_current_at() == 0
+             ? noted_.copy_stale_at()
+             : noted_.copy_current_at() + (kFormerlyStaleAfter / 1s);
 }
 
-bool Replica::tick(Time now, int64_t network_seconds) {
+bool Replica::is_stale(int64_t network_seconds) const {
+  return copy_stale_at() != 0 && network_seconds >= copy_stale_at();
+}
+
+bool Replica::tick(Time now, int64_t network_seconds, Duration deletions_kept_for) {
   if (!holds() || now >= holding_.lease_until) {
     return false;
   }
@@ -208,10 +213,12 @@ bool Replica::tick(Time now, int64_t network_seconds) {
   }
   // A fill that never ends brings an old copy no nearer to the present.
   const Duration age = (network_seconds - noted_.copy_current_at()) * 1s;
-  if (noted_.copy_current_at() != 0 && (!is_whole() || age < kCopyDatingInterval)) {
+  if (copy_stale_at() != 0 && (!is_whole() || age < kCopyDatingInterval)) {
     return false;
   }
   noted_.set_copy_current_at(network_seconds);
+  // The margin is for what the network's clock loses at restarts of all peers.
+  set_copy_stale_at(network_seconds + (deletions_kept_for * 5 / 6 / 1s));
   return true;
 }
 

@@ -149,10 +149,11 @@ void Replicas::adopt_if_newer(const Config& config) {
   if (replica.is_newly_admitted() && replica.is_stale(context_.network_clock.seconds())) {
     give_up_copy(replica);
   }
+  const bool fills_on_top = replica.holds() && replica.is_young(context_.network_clock.seconds());
   // Writes may come at once.
-  if (replica.holds() && config.first_holder() != nullptr) {
+  if (replica.holds() && config.first_holder() != nullptr && !fills_on_top) {
     drop_leftover(replica);
-  } else if (config.lists(context_.self)) {
+  } else if (fills_on_top || config.lists(context_.self)) {
     set_leftover(replica, false);
   }
   // It names this run, so it was decided after the last restart of all.
@@ -256,7 +257,7 @@ void Replicas::tick() {
     context_.network_clock.save_if_due();
   }
   for (auto& [first, replica] : replicas_) {
-    if (replica.tick(context_.now(), context_.network_clock.seconds())) {
+    if (replica.tick(context_.now(), context_.network_clock.seconds(), context_.store.keeps_deletions_for())) {
       save(replica);
     }
     // Such a fill never ends. A write would show that too, but first holders send few to a full peer.

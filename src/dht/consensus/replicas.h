@@ -47,6 +47,8 @@ class Replicas : public ReplicaView {
   void save(const Replica& replica);
   // False if the store refuses the entries, which makes a holder unfit.
   bool store(Replica& replica, const Batch& entries);
+  // Makes the copy a leftover, unless the range may have use for it.
+  void drop_unneeded_data(Replica& replica);
   // Deletes the copy, if it is a leftover. An overruled one is a leftover too, but stays.
   void drop_leftover(Replica& replica);
   // See Dht::drop_overruled.
@@ -85,7 +87,6 @@ class Replicas : public ReplicaView {
   void publish_route(const Replica& replica);
   // For a witness of a range that has three serving holders.
   Duration time_to_keep_copy(const Config& config) const;
-  void drop_unneeded_data(Replica& replica);
   // Makes it a leftover, unless the range's history lists it.
   void give_up_copy(Replica& replica);
   void make_leftover(Replica& replica);

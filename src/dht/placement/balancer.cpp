@@ -118,6 +118,10 @@ size_t Balancer::fitting_extra_holders(const Replica& replica) const {
   return std::max(kHolders, std::min(most, static_cast<size_t>(wanted))) - kHolders;
 }
 
+bool Balancer::awaits_sleeper(const Config& config) const {
+  return std::ranges::any_of(config.absentees(context_.network_clock.seconds()), &PeerInfo::is_part_time);
+}
+
 void Balancer::watch() {
   const wire::Load& own = loads_.own();
   const bool balances = context_.options.balance;
@@ -133,7 +137,8 @@ void Balancer::watch() {
     for (const PeerInfo& holder : replica->config().peers(Role::serving)) {
       const PeerRow* row = context_.directory.peers().find(holder.id);
       has_full_holder |= row != nullptr && row->condition.full;
-      const bool counts = holder != context_.self && replica->config().extra_holders == 0;
+      const bool counts =
+          holder != context_.self && replica->config().extra_holders == 0 && !awaits_sleeper(replica->config());
       loosest =
           std::min(loosest, counts ? std::max(1.0F, own.capacity()) * tie(loads_.own_offer(), holder.id, own) : 1);
     }
@@ -287,7 +292,8 @@ double Balancer::worth(const Replica& replica, const std::vector<PeerInfo>& team
                                           return loads_.share(offers.at(holder.id).load()).largest();
                                         }));
   const double closer = (cohesion(team) - cohesion(holders)) * std::max(1.0, strain({least}));
-  gain += closer < 0 || context_.now() >= strays_.look_at ? kWorthOfTeam * scale() * closer : 0;
+  const bool may_regroup = context_.now() >= strays_.look_at && !awaits_sleeper(replica.config());
+  gain += closer < 0 || may_regroup ? kWorthOfTeam * scale() * closer : 0;
   return copies == 0 ? 0 : (gain / copies) - kCostOfEmptyCopy - (kCostOfCopiedShare * range.data);
 }
 

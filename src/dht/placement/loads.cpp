@@ -34,6 +34,8 @@ constexpr Duration kUnreliableAfterSilence = 2min;
 constexpr Duration kUnreliableAfterSlowness = 10min;
 constexpr Duration kSuspendedForSlowness = 10s;
 constexpr Duration kLongestUnreliable = 1h;
+// In one epoch. The old copy gets no removals meanwhile.
+constexpr Duration kWaitToBeTakenBack = 1min;
 constexpr Duration kSyncCheckInterval = 3s;
 constexpr std::string_view kSyncCheckNote = "sync-check";
 constexpr Duration kReservation = 1s;
@@ -136,12 +138,14 @@ void Loads::tick() {
   std::erase_if(samples_, [&](const auto& entry) { return now - entry.second.taken > kSampleLife; });
   average_samples();
   const auto peers = static_cast<double>(context_.directory.peer_count());
-  const bool has_grown = peers > kGrowthWorthSampling * peers_when_sampled_ && own().ranges() > 0;
+  // Those that return from an outage are no newcomers.
+  const bool may_have_grown = own().ranges() > 0 && !context_.directory.peers().has_mass_outage();
+  const bool has_grown = may_have_grown && peers > kGrowthWorthSampling * peers_when_sampled_;
   if (now >= next_sample_ || has_grown) {
     next_sample_ = now + kSampleInterval;
     tasks_.spawn(sample(has_grown ? kPeersResampled : 1));
   }
-  peers_when_sampled_ = has_grown || own().ranges() == 0 ? peers : std::min(peers, peers_when_sampled_);
+  peers_when_sampled_ = has_grown || !may_have_grown ? peers : std::min(peers, peers_when_sampled_);
 }
 
 Task<> Loads::check_syncs() {
@@ -165,10 +169,13 @@ void Loads::measure_own() {
   own_.mutable_load()->set_full(room == 0);
   own_.mutable_load()->set_capacity(static_cast<float>(context_.options.capacity));
   bool suspended = false;
+  // It holds little for now, but is no newcomer that ranges should move for.
+  bool is_returning = is_unproven;
   bool settling = context_.now() < settling_until_;
   for (const auto& [first, replica] : replicas_.all()) {
     suspended |= replica.place() && !replica.outdated() && replica.me()->suspended;
     if (!replica.holds() || replica.me()->retiring) {
+      is_returning |= expects_back(replica);
       continue;
     }
     Load load = of(replica);
@@ -186,11 +193,24 @@ void Loads::measure_own() {
     }
   }
   unsuspended_at_ = suspended ? unsuspended_at_ : context_.now();
-  const bool unreliable = suspended || context_.now() < unreliable_until_;
+  const bool unreliable = suspended || is_returning || context_.now() < unreliable_until_;
   own_.mutable_load()->set_unreliable(unreliable);
   own_.set_slow(suspended || (unreliable && was_slow_));
   own_.set_settling(unreliable || settling);
+  const Time back_since = std::max(context_.started_at, unreliable_until_ - unreliable_for_);
+  own_.set_may_return(hopes_to_return() && !suspended && context_.now() >= back_since + kProbations.front());
   heard(context_.self.address, own());
+}
+
+bool Loads::hopes_to_return() const {
+  const bool has_relapsed = context_.now() < unreliable_until_ && unreliable_for_ > kUnreliableAfterSilence;
+  return context_.options.balance && !was_slow_ && !has_relapsed && own_.can_vote() && !own().full() &&
+         !context_.store_is_failing();
+}
+
+bool Loads::expects_back(const Replica& replica) const {
+  return replica.without_lease_for(context_.now()) < kWaitToBeTakenBack &&
+         includes(replica.config().absentees(context_.network_clock.seconds()), context_.self.id) && hopes_to_return();
 }
 
 std::vector<PeerInfo> Loads::mates() const {
@@ -252,7 +272,7 @@ void Loads::epoch_changed(const Replica& replica, const std::optional<Config>& e
 }
 
 Task<> Loads::sample(size_t count) {
-  for (const wire::Offer& offer : co_await ask(context_.directory.random_peers(count), {})) {
+  for (const wire::Offer& offer : co_await ask(context_.directory.random_peers(count))) {
     heard(Address::unpack(offer.peer().address()), offer.load());
   }
 }
@@ -289,8 +309,10 @@ Task<std::vector<wire::Offer>> Loads::ask_near(const Config& config) {
   std::vector<PeerInfo> asked = varied(peers_near(config), kNeighbourhood);
   std::ranges::copy_if(mates(), std::back_inserter(asked),
                        [&](const PeerInfo& mate) { return std::ranges::count(asked, mate.id, &PeerInfo::id) == 0; });
-  return ask(std::move(asked), {});
+  return ask(std::move(asked));
 }
+
+Task<std::vector<wire::Offer>> Loads::ask(std::vector<PeerInfo> peers) { return ask(std::move(peers), {}); }
 
 Task<bool> Loads::reserve(std::vector<PeerInfo> peers) {
   const std::vector<wire::Offer> offers = co_await ask(peers, {.reserve = true});

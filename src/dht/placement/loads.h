@@ -38,6 +38,9 @@ class Loads {
   // Whether well over half of a sample answers. Callers that come together share one.
   Task<bool> reaches_most_peers();
 
+  // Whether the range replaced this peer while it was away, and may be about to take it back. See Homecoming.
+  bool expects_back(const Replica& replica) const;
+
   const wire::Load& own() const { return own_.load(); }
   const wire::Offer& own_offer() const { return own_; }
   Load of(const Replica& replica) const;
@@ -55,6 +58,8 @@ class Loads {
 
   // Offers from the peers near the range, and from all that hold any range with this one.
   Task<std::vector<wire::Offer>> ask_near(const Config& config);
+  // From those of the peers that answer.
+  Task<std::vector<wire::Offer>> ask(std::vector<PeerInfo> peers);
   // Claims peers for one move, so that several ranges do not all go to them. False if one is taken.
   Task<bool> reserve(std::vector<PeerInfo> peers);
   // Offers from some of those peers, on as many machines and in as many regions as can be. It waits for all of them,
@@ -84,6 +89,8 @@ class Loads {
   // The mean peer's read rate, or the least that is worth balancing.
   double typical_reads() const;
   Share share(Load load, double ranges) const;
+  // False if it was last replaced for being slow, has just been replaced again, or has no room.
+  bool hopes_to_return() const;
   void average_reads();
   void measure_own();
   // This peer, and those that hold a range with it.

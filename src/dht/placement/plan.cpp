@@ -49,6 +49,43 @@ void list_new_runs(Config& next, const Survey& survey) {
   }
 }
 
+// Those that stay as holders, or are expected back from a suspension.
+std::vector<PeerInfo> team_of(const Config& config) {
+  std::vector<PeerInfo> team;
+  for (const Member& member : config.members) {
+    if ((member.holds() && !member.retiring) || member.suspended) {
+      team.push_back({.id = member.peer.id, .is_part_time = member.peer.is_part_time});
+    }
+  }
+  return team;
+}
+
+size_t count_among(const std::vector<PeerInfo>& some, const std::vector<PeerInfo>& others) {
+  return std::ranges::count_if(some, [&](const PeerInfo& one) { return includes(others, one.id); });
+}
+
+// One that retires is forgotten. All are once no stand-in or absentee is left, or the range has moved to other holders
+// altogether.
+void remember_former_holders(Config& next, const Situation& situation, bool has_lost_one) {
+  const Config& current = situation.config();
+  const std::vector<PeerInfo> team = team_of(next);
+  if (has_lost_one && count_among(team, team_of(current)) < team.size()) {
+    if (team_of(current).size() <= kHolders + current.extra_holders &&
+        current.absentees(situation.network_seconds).empty()) {
+      next.former_holders = team_of(current);
+    }
+    next.replaced_at = situation.network_seconds;
+  }
+  for (const Member& member : next.members | std::views::filter(&Member::retiring)) {
+    std::erase_if(next.former_holders, [&](const PeerInfo& former) { return former.id == member.peer.id; });
+  }
+  if (const size_t left = count_among(team, next.former_holders);
+      left == 0 || left == std::min(team.size(), next.former_holders.size())) {
+    next.former_holders.clear();
+    next.replaced_at = 0;
+  }
+}
+
 }  // namespace
 
 Plan::Plan(const Situation& situation, const Survey& heard, const Wish& wish)
@@ -184,6 +221,7 @@ std::optional<Config> Plan::finish(const Situation& situation, const std::vector
   std::optional<Config> next = draft_.finish();
   if (next) {
     list_new_runs(*next, survey_);
+    remember_former_holders(*next, situation, situation.config().any_suspended() || !dead_.empty());
   }
   return next;
 }

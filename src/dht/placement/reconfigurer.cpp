@@ -57,7 +57,8 @@ Situation Reconfigurer::situation(const Replica& replica, const Evidence& eviden
                  .now = evidence.now,
                  .network = {peers.machine_count(), peers.region_count()},
                  .has_mass_outage = peers.has_mass_outage(),
-                 .is_leaving = context_.leaving};
+                 .is_leaving = context_.leaving,
+                 .network_seconds = context_.network_clock.seconds()};
   if (context_.syncs_fail_since) {
     seen.unsynced = context_.unsynced_for();
     seen.has_earlier_copy = replica.predates_run() && context_.store.bytes_in(replica.config().range) > 0;
@@ -116,10 +117,12 @@ void Reconfigurer::review() {
   }
 }
 
+// One that is listed as gone would have denied it, if any path to it worked.
 void Reconfigurer::seek_silent_witnesses(const Situation& seen) {
   const Config& config = seen.config();
   for (size_t place = config.holder_count(); place < config.members.size() && seen.replica.leads(); ++place) {
-    if (seen.verdict.members[place].unreached > kHeartbeatInterval + seen.verdict.slack) {
+    if (seen.verdict.members[place].unreached > kHeartbeatInterval + seen.verdict.slack &&
+        !context_.directory.is_gone(config.members[place].peer.id)) {
       probes_.seek(config.members[place].peer, config);
     }
   }

@@ -30,6 +30,10 @@ inline uint8_t natural_depth(size_t peers) {
   return std::max<int>(kShallowest, std::lround(std::log2(2.0 * static_cast<double>(std::max<size_t>(peers, 1)))));
 }
 
+inline bool includes(const std::vector<PeerInfo>& peers, PeerId id) {
+  return std::ranges::count(peers, id, &PeerInfo::id) > 0;
+}
+
 // How many machines or regions the peers are in.
 inline size_t distinct(const std::vector<PeerInfo>& peers, uint32_t PeerInfo::* label) {
   std::set<uint32_t> labels;

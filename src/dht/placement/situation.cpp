@@ -102,16 +102,14 @@ size_t Situation::silent_voters() const {
 
 Duration Situation::silence_to_unseat() const {
   // One silent voter is no danger, and a lossy one would otherwise lose and regain its seat all the time.
-  return silent_voters() > 1 ? kUnseatAfter + verdict.slack + verdict.doubt : about(kReplaceAfter);
+  return silent_voters() > 1 ? kUnseatAfter + verdict.slack + verdict.doubt : usual_patience();
 }
 
 // An outage or an overload puts off only the copying. A vote is cheap to move, and more deaths may follow.
-Duration Situation::silence_to_replace() const {
-  return about(is_in_trouble() ? kReplaceInOutageAfter : kReplaceAfter);
-}
+Duration Situation::silence_to_replace() const { return usual_patience() + (is_in_trouble() ? kGraceInOutage : 0s); }
 
-Duration Situation::about(Duration usual) const {
-  return scatter(usual, 0.75, static_cast<uint64_t>(config().range.first)) + verdict.slack;
+Duration Situation::usual_patience() const {
+  return scatter(kReplaceAfter, 0.75, static_cast<uint64_t>(config().range.first)) + verdict.slack;
 }
 
 bool Situation::may_return(size_t member) const {

@@ -27,6 +27,8 @@ struct Situation {
   std::optional<Duration> unsynced = std::nullopt;
   // If so, whether it has data of the range from before it started.
   bool has_earlier_copy = false;
+  // By the NetworkClock.
+  int64_t network_seconds = 0;
 
   const Config& config() const { return replica.config(); }
 
@@ -47,8 +49,8 @@ struct Situation {
 
  private:
   bool is_in_trouble() const { return has_mass_outage || verdict.all_are_late; }
-  // Give or take a quarter, by the range.
-  Duration about(Duration usual) const;
+  // With a silent member. It differs from range to range.
+  Duration usual_patience() const;
   bool has_own_business() const;
   Time turn_to_suspend(const Tries& tries) const;
   // For what only the first holder watches: witnesses, suspended members and the range's shape.

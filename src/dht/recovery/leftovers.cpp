@@ -30,13 +30,17 @@ bool have_data(const Config& config, const std::vector<wire::SurveyReply>& repli
 
 }  // namespace
 
+bool Leftovers::may_be_taken_back(const Replica& replica) const {
+  return replica.is_leftover() && loads_.expects_back(replica) && replica.is_young(context_.network_clock.seconds());
+}
+
 void Leftovers::tick() {
   if (asking_.size() > 0) {
     return;
   }
   std::vector<Config> configs;
   for (const Replica& replica : replicas_.all() | std::views::values) {
-    if (replica.is_leftover() && !replica.outdated()) {
+    if (replica.is_leftover() && !replica.outdated() && !may_be_taken_back(replica)) {
       configs.push_back(replica.config());
     }
   }
@@ -55,13 +59,18 @@ Task<> Leftovers::drop_if_others_have_data(Config config) {
   for (const DiskSet& set : config.history) {
     std::ranges::copy(set, std::back_inserter(asked));
   }
-  const auto is_enough = [&](const std::vector<wire::SurveyReply>& so_far) { return have_data(config, so_far); };
+  // A range without a quorum cannot replace its last copies. But this one may be in the way of a fill, or of a vote.
+  const auto is_enough = [&](const std::vector<wire::SurveyReply>& so_far) {
+    const Replica* replica = replicas_.at(config);
+    const bool is_in_the_way = replica == nullptr || replica->holds() || context_.store.room_bytes() == 0;
+    return is_in_the_way ? have_data(config, so_far) : std::ranges::any_of(so_far, &wire::SurveyReply::serves);
+  };
   const std::vector<wire::SurveyReply> replies = co_await gather<wire::SurveyReply>(
       context_, replicas_.contacts(asked), method::kSurvey, to_wire(config).SerializeAsString(), kTimeout, is_enough);
   for (const wire::SurveyReply& reply : replies) {
     replicas_.adopt(reply.newer());
   }
-  if (Replica* replica = replicas_.at(config); replica != nullptr && have_data(config, replies)) {
+  if (Replica* replica = replicas_.at(config); replica != nullptr && is_enough(replies)) {
     replicas_.drop_leftover(*replica);
   }
 }

@@ -176,7 +176,8 @@ class Difference::Pull {
   // Stores the reply's entries. Nothing, and the source is asked no more, if that or anything else fails.
   Task<std::optional<wire::DifferenceReply>> ask(Source* source, wire::DifferenceRequest request, PageWindow* window) {
     *request.mutable_at() = range_epoch(config_);
-    request.set_history_since(config_.first_holder() == nullptr ? config_.history_since : 0);
+    const std::optional<size_t> place = config_.place_of(source->contact.incarnation);
+    request.set_history_since(place && config_.members[*place].role == Role::serving ? 0 : config_.history_since);
     const Time asked_at = context_.now();
     auto reply =
         co_await context_.rpc.ask<wire::DifferenceReply>(source->contact, method::kDifference, request, kPageTimeout);
@@ -249,7 +250,11 @@ Task<std::optional<wire::RecentReply>> Difference::pull_recent(Config config, tr
 }
 
 Replica* Difference::admitted_in(const Config& config) {
-  const Epoch admitted = config.members[*config.place_of(context_.self.incarnation)].admitted;
+  const std::optional<size_t> place = config.place_of(context_.self.incarnation);
+  if (!place || !config.members[*place].holds()) {
+    return replicas_.at(config);
+  }
+  const Epoch admitted = config.members[*place].admitted;
   Replica* replica = replicas_.containing(config.range.first);
   return replica->config().range == config.range && replica->holds() && replica->me()->admitted == admitted ? replica
                                                                                                             : nullptr;

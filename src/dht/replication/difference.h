@@ -17,8 +17,8 @@ class Difference {
  public:
   Difference(Context& context, Replicas& replicas) : context_(context), replicas_(replicas) {}
 
-  // Pulls the range, for as long as this peer's admission as a holder lasts. The sources are serving holders, or if
-  // `config` has none, a disk that its history lists. Several share the work, unless the range is only being moved for
+  // Pulls the range, for as long as this peer's admission as a holder lasts, or else the epoch. The sources are serving
+  // holders, or a disk that the history lists. Several share the work, unless the range is only being moved for
   // balance. The pull fails if the first does at once, or if all do. It starts at `cursor` if there is one, and moves
   // that past what has been compared. Returns the disk that was read if it reached the end. What it stores is not
   // synced.
@@ -33,7 +33,7 @@ class Difference {
  private:
   class Pull;
 
-  // The replica, unless this peer's admission in `config` has ended.
+  // The replica, unless this peer's admission in `config` has ended, or the epoch if it has none.
   Replica* admitted_in(const Config& config);
   // Stores what a source has granted, while that admission lasts. Teaches a source that is behind.
   bool take(const Config& config, transport::Contact from, wire::Verdict verdict, std::string entries);

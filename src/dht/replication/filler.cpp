@@ -187,6 +187,10 @@ Task<bool> Filler::read_history(Config config, std::vector<DiskRead>& read, bool
   co_return false;
 }
 
+Task<bool> Filler::copy_from(Config config, transport::Contact holder) {
+  co_return co_await difference_.pull(std::move(config), std::vector(1, holder)) && co_await context_.store.sync();
+}
+
 void Filler::tick() {
   const Time now = context_.now();
   for (auto& [first, replica] : replicas_.all()) {

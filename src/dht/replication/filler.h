@@ -19,6 +19,9 @@ class Filler {
   // Call it about once a second.
   void tick();
 
+  // For a peer that is no holder. True once it has synced all that the other has of the range.
+  Task<bool> copy_from(Config config, transport::Contact holder);
+
   uint64_t bytes_received() const { return difference_.bytes_received(); }
 
  private:

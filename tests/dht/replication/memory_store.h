@@ -7,6 +7,9 @@
 
 namespace mosaic::dht::testing {
 
+// A real store's day would take too long to simulate.
+inline constexpr Duration kDeletionsKeptFor = 1h;
+
 // The obvious store. A copy of its `Contents` is an old disk.
 class MemoryStore final : public Store {
  public:
@@ -69,6 +72,8 @@ class MemoryStore final : public Store {
 
   uint64_t room_bytes() const override { return full || nearly_full || has_failed ? 0 : bytes_left; }
   void on_loss(std::function<void(Range)> handler) override { on_loss_ = std::move(handler); }
+
+  Duration keeps_deletions_for() const override { return kDeletionsKeptFor; }
 
   Task<> close(uint64_t run) override {
     contents_.closed_by = run;

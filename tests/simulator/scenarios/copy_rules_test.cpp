@@ -183,11 +183,16 @@ TEST_F(CopyRules, DroppedHolderKeepsItsDataWhileItIsListed) {
   announce(next);
   world.run_for(30s);
   EXPECT_TRUE(stores_value()) << "no holder has shown that it is still there";
-  script<wire::Config>(puppets.front(), method::kSurvey, [this](const wire::Config&) {
+  bool has_lease = false;
+  script<wire::Config>(puppets.front(), method::kSurvey, [&](const wire::Config&) {
     wire::SurveyReply reply;
     *reply.mutable_peer() = to_wire(puppets.front().info);
+    reply.set_serves(has_lease);
     return reply;
   });
+  world.run_for(5s);
+  EXPECT_TRUE(stores_value()) << "that holder may have the last copy of a range without a quorum";
+  has_lease = true;
   world.run_for(5s);
   EXPECT_FALSE(stores_value());
 }

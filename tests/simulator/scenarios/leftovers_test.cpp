@@ -8,10 +8,15 @@
 namespace mosaic::simulator {
 namespace {
 
+// The usual day would take too long to simulate.
+constexpr Duration kDeletionsKeptFor = 1h;
+
 class Leftovers : public testing::Test {
  protected:
   explicit Leftovers(size_t peers = 4)
-      : simulation(1, {.peers = peers, .store = {.log_file_bytes = 4096}, .index = {.frozen = true}}),
+      : simulation(1, {.peers = peers,
+                       .store = {.log_file_bytes = 4096, .tombstone_lifetime = kDeletionsKeptFor},
+                       .index = {.frozen = true}}),
         restored(cluster.peer(peers - 1)) {
     simulation.require_settling();
     publish(30);
@@ -98,7 +103,7 @@ class Leftovers : public testing::Test {
 
 TEST_F(Leftovers, NoneComeBackWithABackupThatIsOlderThanTombstonesLast) {
   back_up_and_remove_all();
-  simulation.run_for(dht::kDeletionsKeptFor + 10min);
+  simulation.run_for(kDeletionsKeptFor + 10min);
   expect_none_after_restoring();
 }
 
@@ -110,8 +115,8 @@ class LeftoversAmongSixPeers : public Leftovers {
 
 TEST_F(LeftoversAmongSixPeers, NoneComeBackWithAnOldBackupWhoseCalendarHasStoodStill) {
   back_up_and_remove_all();
-  simulation.run_for(dht::kDeletionsKeptFor + 10min);
-  restored.host.clock().set_calendar_error(-(dht::kDeletionsKeptFor + 10min));
+  simulation.run_for(kDeletionsKeptFor + 10min);
+  restored.host.clock().set_calendar_error(-(kDeletionsKeptFor + 10min));
   restore();
   simulation.require_full_recovery();
   EXPECT_EQ(simulation.checker.violation(), std::nullopt);
@@ -127,7 +132,7 @@ TEST_F(LeftoversAmongThreePeers, ThoseOfAnOldBackupAreSweptAwayAndLivePostingsSt
   Image& published_again = simulation.images.front();
   ASSERT_EQ(simulation.world.run(users.publish(cluster.peer(0), published_again, "")), Answer::complete);
   live_postings += published_again.picture.codes.size();
-  simulation.run_for(dht::kDeletionsKeptFor + 10min);
+  simulation.run_for(kDeletionsKeptFor + 10min);
   restore();
   ASSERT_GT(restored.node->store().totals().postings, live_postings);
 
@@ -201,7 +206,7 @@ TEST_F(Leftovers, OldCopiesAreKeptWhenThereAreNoOthers) {
   for (Peer* peer : cluster.running()) {
     cluster.cut_power(*peer);
   }
-  simulation.run_for(2 * dht::kDeletionsKeptFor);
+  simulation.run_for(2 * kDeletionsKeptFor);
   for (Peer* peer : cluster.members()) {
     cluster.start(*peer);
   }

@@ -6,6 +6,7 @@ namespace {
 
 using StaleCopy = PuppetStage;
 
+// Its note is of a release that forgot deletions after an hour.
 TEST_F(StaleCopy, IsErasedByAnAdmissionThatWasPlannedAnHourAfterItsDate) {
   wire::ReplicaNote note;
   *note.mutable_config() = to_wire(config(1, 0));
@@ -25,8 +26,8 @@ TEST_F(StaleCopy, IsErasedByAnAdmissionThatWasPlannedAnHourAfterItsDate) {
     announce(admission);
     return node->store().version_of(Key{1}, "v").has_value();
   };
-  EXPECT_TRUE(is_kept_after(kDeletionsKeptFor / 2));
-  EXPECT_FALSE(is_kept_after(kDeletionsKeptFor));
+  EXPECT_TRUE(is_kept_after(30min));
+  EXPECT_FALSE(is_kept_after(1h));
 }
 
 }  // namespace

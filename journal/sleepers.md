@@ -1,0 +1,33 @@
+# Taking a sleeper back
+
+## The problem
+
+In a stress test of 96fc6b6 by a model, 16 of 120 real peers went off in turn and came back with their disks. They held 134 MB, and 325 MB were copied. There were three causes.
+
+1. After 20 s each range filled a **stand-in**. That is one copy, and safety needs it.
+2. After 70 s the balancer began to dissolve the sleeper's team, which copies up to four times as much.
+3. The sleeper deleted its copies as it learnt that it was replaced, and was later given other ranges.
+
+## The rule
+
+A configuration remembers the holders from before a replacement. When one is back, the first holder hands the range to it, as in any move, and it fills on top of its old copy.
+A team waits 20 hours for a part-time peer. No promise rests on any of this: the old copy is trusted as little as a restarted holder's.
+
+A fill only adds, so an old copy is of use only while the others still know what was deleted. That was an hour, which is no night. Stores now keep tombstones for 24 hours.
+One takes 26 bytes, about a quarter of its posting. Each copy's note says when it becomes stale, so one that an earlier release dated still does after 50 minutes.
+
+| option | why it lost |
+| --- | --- |
+| Keep the sleeper's place, and copy nothing | The range has three copies all night, and cannot split. |
+| Prune a stale copy against a holder | The store can only outvote an entry, with a tombstone that would spread. Pruning has [lost data before](bugs/old-lone-copy-is-erased-before-its-fill.md). |
+| The sleeper asks for its ranges | The team must know to wait before it wakes. With that in the configuration, no new message is needed. |
+| Every team waits | Most silent peers never return, and their teams would stay scattered for a day. |
+| A team waits after a clean stop | Stopping the program is also how most volunteers quit. |
+
+None of these was built.
+
+## What went wrong on the way
+
+- **Among 12 peers it first cost 1.59 times.** The balancer took the sleeper for a newcomer, and gave it other ranges before its own came back. It now counts as unreliable until then.
+- **It first waited two minutes,** like any replaced peer. In 20 of 92 seeds the simulator then found removed entries on its disk, in a network that called itself settled. It now returns after 8 s, and counts as a repair in progress until then.
+- **Holders that the balancer had retired counted as absent,** and would have been taken back. A run in which teams dissolved copied 122.9 MB for 26.1 MB, which led us to it.
