@@ -55,10 +55,6 @@ using Team = std::vector<PeerInfo>;
 // Grows steeply, so that evening out the largest loads counts for most.
 double strain(Share share) { return std::pow(share.data, 4) + std::pow(share.reads, 4); }
 
-bool includes(const std::vector<PeerInfo>& peers, PeerId id) {
-  return std::ranges::count(peers, id, &PeerInfo::id) > 0;
-}
-
 // From 0 to 1: how many of their ranges two peers hold together, apart from one that `holders` have. Two that hold
 // nothing else could become a team, and so could a larger peer's other mates.
 double tie(const wire::Offer& one, PeerId id, const wire::Load& other, const std::vector<PeerInfo>& holders = {}) {
