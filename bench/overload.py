@@ -12,6 +12,7 @@ import json
 import os
 import random
 import re
+import statistics
 import subprocess
 import time
 from collections import Counter
@@ -64,7 +65,9 @@ def populate(network: Network, peers: int, seed: Path) -> None:
 
 def read_counters(peer: Peer) -> Counter[str]:
     text = peer.request("GET", "/metrics").body.decode()
-    return Counter({name: int(value) for name, value in re.findall(r"^mosaic_(\S*_total\S*) (\d+)$", text, re.M)})
+    counters = Counter({name: int(value) for name, value in re.findall(r"^mosaic_(\S*_total\S*) (\d+)$", text, re.M)})
+    counters["congestion_us"] = round(1e6 * float(re.findall(r"^mosaic_congestion_seconds (\S+)$", text, re.M)[0]))
+    return counters
 
 
 def service(seconds: list[Any], kind: str) -> str:
@@ -104,9 +107,11 @@ def run_spells(network: Network, spells: list[Spell], with_timeline: bool) -> No
         readings = []
         for start in starts:
             time.sleep(max(0, start - time.time()))
-            readings.append(sum(pool.map(read_counters, sample), Counter[str]()))
+            readings.append(list(pool.map(read_counters, sample)))
         for spell, run, before, after in zip(spells, runs, readings, readings[1:], strict=False):
-            print(describe(spell, run.result(), after - before), flush=True)
+            counted = sum(after, Counter[str]()) - sum(before, Counter[str]())
+            congestion = statistics.median(reading["congestion_us"] for reading in after) / 1000
+            print(f"{describe(spell, run.result(), counted)}; congestion {congestion:.2f} ms", flush=True)
             for second in run.result()["timeline"] if with_timeline else []:
                 tail = second["search"]["p99_ms"] or 0
                 print(f"  {service([second], 'search')}, p99 {tail:.0f} ms; {service([second], 'publish')}")
@@ -131,7 +136,7 @@ def main() -> None:
         populate(network, peers, seed)
         run_spells(network, arguments.spells, arguments.timeline)
         logs = [log.read_text() for log in network.folder.glob("*.log")]
-        print("suspensions:", sum(log.count(": suspended ") for log in logs))
+        print(*(f"holders {verb}: {sum(log.count(f': {verb} ') for log in logs)}" for verb in ("suspended", "dropped")))
 
 
 if __name__ == "__main__":
