@@ -38,12 +38,15 @@ constexpr int kFewOverMost = 6;
 constexpr Duration kMostRemembered = 120ms;
 constexpr int kTimeForEachFade = 14;
 constexpr Duration kCongested = 30ms;
-constexpr Duration kNegligible = 1ms;
+constexpr Duration kNegligible = 100us;
 constexpr size_t kMachinesToOutvoteOne = 3;
 
 }  // namespace
 
 Duration CongestionMeter::reached_by(Delays delays, size_t enough) const {
+  if (std::ranges::all_of(delays, [](const auto& entry) { return entry.first < kNegligible; })) {
+    return 0us;
+  }
   const auto needed = [&] { return std::min((delays.size() / 2) + 1, enough); };
   // One alone says nothing.
   const auto reached = [&] { return delays.size() < 2 ? 0us : std::max(delays[needed() - 1].first, 0us); };

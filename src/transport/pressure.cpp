@@ -33,6 +33,11 @@ constexpr double kBackgroundFalls = 0.5;
 constexpr double kMostOnBackground = 13;
 constexpr Duration kFirstBackgroundGap = 1ms;
 
+// In a second. A strain of one counts.
+constexpr double kStrainRises = 3;
+constexpr double kStrainFalls = 1;
+constexpr double kMostStrain = 4;
+
 constexpr double kMostStretch = 4;
 
 // From -2 with no queue, through 0 at the bearable one. A root, since queues grow steeply near the limit.
@@ -64,10 +69,13 @@ double Pressure::on_publishes(Lasting lasting, Duration queue) const {
 Pressure::Lasting Pressure::after(Lasting before, Signs signs, Duration length) const {
   const double seconds = Seconds(length).count();
   const double publishes = before.on_publishes + (kPublishGain * excess(signs.queue, bearable_) * seconds);
-  const bool is_strained = signs.is_congested || on_publishes({.on_publishes = publishes}, signs.queue) > 0;
-  const double background = before.on_background + ((is_strained ? kBackgroundRises : -kBackgroundFalls) * seconds);
+  const bool is_pressed = on_publishes({.on_publishes = publishes}, signs.queue) > 0;
+  const double background =
+      before.on_background + ((is_pressed || signs.is_congested ? kBackgroundRises : -kBackgroundFalls) * seconds);
+  const double strain = before.strain + ((is_pressed ? kStrainRises : -kStrainFalls) * seconds);
   return {.on_publishes = std::clamp(publishes, 0.0, kMostOnPublishes),
-          .on_background = std::clamp(background, 0.0, kMostOnBackground)};
+          .on_background = std::clamp(background, 0.0, kMostOnBackground),
+          .strain = std::clamp(strain, 0.0, kMostStrain)};
 }
 
 Pressure::Lasting Pressure::lasting_at(Time now) const {
@@ -98,6 +106,8 @@ double Pressure::on_publishes() const {
 bool Pressure::has_lasted() const {
   return lasting_at(clock_.now()).on_publishes >= kHasLasted || pace_.level() > Pace::kSlack + 1;
 }
+
+bool Pressure::is_strained() const { return lasting_at(clock_.now()).strain >= 1; }
 
 Duration Pressure::background_gap() const {
   return times(std::exp2(lasting_at(clock_.now()).on_background) - 1, kFirstBackgroundGap);

@@ -37,6 +37,8 @@ class Pressure {
   double on_publishes() const;
   // Until then it may be chance, and is worth waiting out.
   bool has_lasted() const;
+  // Whether there has lately been pressure for more than a moment. The lulls of an overload do not end it.
+  bool is_strained() const;
   // The least time between two of this peer's background messages.
   Duration background_gap() const;
   // How long to wait before lateness is answered with more work. Under pressure all are late, and nobody is to blame.
@@ -47,6 +49,7 @@ class Pressure {
   struct Lasting {
     double on_publishes = 0;
     double on_background = 0;
+    double strain = 0;
   };
 
   Duration queue_at(Time now) const;

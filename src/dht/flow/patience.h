@@ -1,31 +1,37 @@
 #pragma once
 
-#include <algorithm>
 #include <functional>
 
 #include "transport/rpc.h"
 
 namespace mosaic::dht {
 
-// A timer for a wait that is `Pressure::stretched`. It goes by the pressure at the end, since it may begin in a calm.
+// A timer for a wait whose end would make more work. It is `Pressure::stretched`, by the pressure at its end, since it
+// may begin in a calm. While the network is strained, it does not end at all as long as `has_hope`.
 class Patience {
  public:
-  Patience(Clock& clock, const transport::Rpc& rpc) : clock_(clock), rpc_(rpc), timer_(clock) {}
+  Patience(Clock& clock, const transport::Rpc& rpc, std::function<bool()> has_hope, std::function<void()> on_end)
+      : clock_(clock),
+        pressure_(rpc.pressure()),
+        has_hope_(std::move(has_hope)),
+        on_end_(std::move(on_end)),
+        timer_(clock) {}
 
-  void set(Time since, Duration usual, std::function<void()> on_end) {
-    const Time now = clock_.now();
-    const Time end = since + rpc_.pressure().stretched(usual);
-    if (now >= end) {
-      timer_.set(now, std::move(on_end));
-    } else {
-      timer_.set(std::clamp(now + (usual / 2), since + usual, end),
-                 [this, since, usual, on_end = std::move(on_end)] { set(since, usual, on_end); });
-    }
-  }
+  void set(Time since, Duration usual) { look_at(since + usual, since, usual); }
 
  private:
+  void look_at(Time when, Time since, Duration usual) {
+    timer_.set(when, [this, since, usual] {
+      const Time now = clock_.now();
+      const bool goes_on = now < since + pressure_.stretched(usual) || (pressure_.is_strained() && has_hope_());
+      goes_on ? look_at(now + (usual / 4), since, usual) : on_end_();
+    });
+  }
+
   Clock& clock_;
-  const transport::Rpc& rpc_;
+  const transport::Pressure& pressure_;
+  std::function<bool()> has_hope_;
+  std::function<void()> on_end_;
   Timer timer_;
 };
 

@@ -160,8 +160,9 @@ Task<std::optional<transport::Reply>> Hubs::ask(PeerInfo hub, std::string reques
       {.timeout = std::min(kLongestCall, deadline - now), .expected_hold = schedule.usual_time, .tell_busy = true},
       [&answer](std::optional<transport::Reply> reply) { answer.set(std::move(reply)); });
   // Going round a hub costs many times the messages, so it is worst just when all hubs are late.
-  Patience patience(context_.clock(), context_.rpc);
-  patience.set(now, schedule.limit + kRoundTrip, [&answer] { answer.set(std::nullopt); });
+  Patience patience(
+      context_.clock(), context_.rpc, [&call] { return call.was_heard(); }, [&answer] { answer.set(std::nullopt); });
+  patience.set(now, schedule.limit + kRoundTrip);
   co_return co_await answer.future();
 }
 
@@ -251,8 +252,9 @@ Task<> Hubs::pass_on(std::shared_ptr<Collection> collection) {
     }
   };
   const Promise<> over(context_.clock());
-  Patience patience(context_.clock(), context_.rpc);
-  patience.set(collection->began, schedule.limit, [&over] { over.set(); });
+  const auto is_awaited = [&] { return context_.now() < collection->began + kLongestCall; };
+  Patience patience(context_.clock(), context_.rpc, is_awaited, [&over] { over.set(); });
+  patience.set(collection->began, schedule.limit);
   TaskScope writing;
   writing.spawn(
       then_set(writer_.write(std::move(collection->entries), {}, {.haste = haste, .on_answer = on_answer}), over));

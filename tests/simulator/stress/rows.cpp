@@ -545,7 +545,7 @@ std::vector<Row> make_rows() {
                            {"overload_10", std::bind_front(overload, 10, weaken_processors)},
                            {"line_overload_3", std::bind_front(overload, 3, narrow_lines)},
                            {"line_overload_10", std::bind_front(overload, 10, narrow_lines)},
-                           {"publish_flood", publish_flood, [](TrialOptions& options) { options.has_hubs = true; }},
+                           {"publish_flood", publish_flood},
                            {"one_full_machine", one_full_machine},
                            {"partition_tenth", std::bind_front(partition, 0.1)},
                            {"partition_half", std::bind_front(partition, 0.5)},

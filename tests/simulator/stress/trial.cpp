@@ -39,7 +39,6 @@ Trial::Trial(const TrialOptions& options)
     : world(options.seed),
       cluster(world, {.peers = options.peers,
                       .machines = machines_of(options),
-                      .hubs_from_peers = options.has_hubs ? 0 : dht::Options().hubs_from_peers,
                       .store = {.min_free_bytes = 0},
                       .index = {.frozen = true}}),
       traffic(world, cluster),

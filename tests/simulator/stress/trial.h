@@ -18,8 +18,6 @@ struct TrialOptions {
   std::optional<Duration> length;
   // Between machines. Each datagram takes up to a quarter longer or shorter.
   Duration round_trip = 20ms;
-  // Whether publishes go through hubs, as they otherwise do only among hundreds of peers.
-  bool has_hubs = false;
   uint64_t seed = 1;
   // Prints the peers' logs.
   bool verbose = false;
