@@ -250,6 +250,30 @@ TEST(ExtractionQueue, IsBusyPastItsBoundsAndFinishesWhatItTook) {
   expect_refusal(third.get(), Kind::unsupported, "not a JPEG");
 }
 
+TEST(ExtractionQueue, GivesAModestClientTheRoomOfAFlood) {
+  std::latch worker_held(1);
+  std::latch release(1);
+  std::latch answered(3);
+  std::vector<std::string> order;
+  app::ExtractionQueue queue({.max_processes = 1, .max_waiting_pictures = 2});
+  queue.submit("first", [&](const vision::Extraction&) {
+    worker_held.count_down();
+    release.wait();
+  });
+  worker_held.wait();
+  for (const auto& [name, share] : {std::pair("flood", 1.0), {"more flood", 1.0}, {"modest", 0.1}}) {
+    const auto note = [&, name](const vision::Extraction&) {
+      order.emplace_back(name);
+      answered.count_down();
+    };
+    queue.submit(name, note, {}, share);
+  }
+  EXPECT_EQ(order, std::vector<std::string>{"more flood"});
+  release.count_down();
+  answered.wait();
+  EXPECT_EQ(order, (std::vector<std::string>{"more flood", "modest", "flood"}));
+}
+
 TEST(ExtractionQueue, IsBusyForAPictureThatHasWaitedTooLong) {
   std::latch worker_held(1);
   std::latch release(1);

@@ -1,5 +1,6 @@
 #include "app/extraction/extraction_queue.h"
 
+#include <algorithm>
 #include <optional>
 #include <utility>
 
@@ -24,21 +25,25 @@ bool ExtractionQueue::available() const {
   return std::filesystem::exists(options_.extractor.program, unreadable);
 }
 
-void ExtractionQueue::submit(std::string picture, Done done, vision::Reading reading) {
-  Job job{std::move(picture), std::move(done), reading, std::chrono::steady_clock::now() + options_.longest_wait};
-  if (!enqueue(job)) {
-    job.done(crowded());
+void ExtractionQueue::submit(std::string picture, Done done, vision::Reading reading, double client_share) {
+  Job job{std::move(picture), std::move(done), reading, client_share,
+          std::chrono::steady_clock::now() + options_.longest_wait};
+  for (const Job& refused : enqueue(std::move(job))) {
+    refused.done(crowded());
   }
 }
 
-bool ExtractionQueue::enqueue(Job& job) {
+std::vector<ExtractionQueue::Job> ExtractionQueue::enqueue(Job job) {
   const std::scoped_lock lock(mutex_);
-  if (waiting_.size() >= options_.max_waiting_pictures ||
-      (!waiting_.empty() && waiting_bytes_ + job.picture.size() > options_.max_waiting_bytes)) {
-    return false;
-  }
   waiting_bytes_ += job.picture.size();
-  waiting_.push_back(std::move(job));
+  const auto place =
+      std::ranges::find_if(waiting_, [&](const Job& other) { return other.client_share > 2 * job.client_share; });
+  waiting_.insert(place, std::move(job));
+  std::vector<Job> refused;
+  while (waiting_.size() > options_.max_waiting_pictures ||
+         (waiting_.size() > 1 && waiting_bytes_ > options_.max_waiting_bytes)) {
+    refused.push_back(take(std::prev(waiting_.end())));
+  }
   if (running_ + waiting_.size() > workers_.size() && workers_.size() < options_.max_processes) {
     workers_.emplace_back([this](const std::stop_token& stop) { work(stop); });
   }
@@ -46,7 +51,7 @@ bool ExtractionQueue::enqueue(Job& job) {
     refuser_ = std::jthread([this](const std::stop_token& stop) { refuse_overdue(stop); });
   }
   arrived_.notify_all();
-  return true;
+  return refused;
 }
 
 std::optional<ExtractionQueue::Job> ExtractionQueue::dequeue(const std::stop_token& stop, bool give_up_when_idle) {
@@ -57,12 +62,12 @@ std::optional<ExtractionQueue::Job> ExtractionQueue::dequeue(const std::stop_tok
     return std::nullopt;
   }
   ++running_;
-  return take_first();
+  return take(waiting_.begin());
 }
 
-ExtractionQueue::Job ExtractionQueue::take_first() {
-  Job job = std::move(waiting_.front());
-  waiting_.pop_front();
+ExtractionQueue::Job ExtractionQueue::take(const std::deque<Job>::iterator& waiting) {
+  Job job = std::move(*waiting);
+  waiting_.erase(waiting);
   waiting_bytes_ -= job.picture.size();
   return job;
 }
@@ -70,11 +75,12 @@ ExtractionQueue::Job ExtractionQueue::take_first() {
 void ExtractionQueue::refuse_overdue(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   while (!stop.stop_requested() && arrived_.wait(lock, stop, [this] { return !waiting_.empty(); })) {
-    if (const auto deadline = waiting_.front().deadline; std::chrono::steady_clock::now() < deadline) {
+    const auto oldest = std::ranges::min_element(waiting_, {}, &Job::deadline);
+    if (const auto deadline = oldest->deadline; std::chrono::steady_clock::now() < deadline) {
       arrived_.wait_until(lock, stop, deadline, [] { return false; });
       continue;
     }
-    const Job overdue = take_first();
+    const Job overdue = take(oldest);
     lock.unlock();
     overdue.done(crowded());
     lock.lock();

@@ -1,10 +1,5 @@
 #include "app/http/allowances.h"
 
-#include <arpa/inet.h>
-
-#include "app/http/text.h"
-#include "app/peer/addresses.h"
-
 namespace mosaic::app {
 namespace {
 
@@ -14,27 +9,12 @@ constexpr Duration kBurst = 30s;
 constexpr long kSearchesAtOnce = 4;
 constexpr size_t kMostVisitors = 10'000;
 
-// A proxy appends its own client to the header, and whatever stands before that may be made up.
-std::string visitor_of(const HttpRequest& request) {
-  const std::string_view header = request.forwarded_for;
-  const std::string forwarded(trimmed(header.substr(header.rfind(',') + 1)));
-  if (!is_local(request.client) || forwarded.empty()) {
-    return Address{request.client.host, 0}.text();
-  }
-  // One line has a whole /64.
-  if (in6_addr six{}; inet_pton(AF_INET6, forwarded.c_str(), &six) == 1) {
-    return IN6_IS_ADDR_V4MAPPED(&six) ? forwarded : std::string(std::begin(six.s6_addr), std::begin(six.s6_addr) + 8);
-  }
-  // Some proxies add the port.
-  return forwarded.substr(0, std::min<size_t>(forwarded.rfind(':'), INET6_ADDRSTRLEN));
-}
-
 }  // namespace
 
 Outcome<std::shared_ptr<void>> Allowances::admit(const HttpRequest& request, Kind kind) {
   const Time now = clock_.now();
   forget_rested(now);
-  const std::string name = visitor_of(request);
+  const std::string name = request.client_name();
   if (visitors_.size() >= kMostVisitors && !visitors_.contains(name)) {
     return Failure{Failure::Kind::busy, "this peer has as many visitors as it can serve; try again shortly"};
   }

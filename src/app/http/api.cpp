@@ -19,6 +19,7 @@ constexpr size_t kMaxVocabularyBytes = size_t{64} << 20;
 constexpr Duration kReadTime = 5s;
 constexpr Duration kWriteTime = search::Publisher::kTimeLimit;
 constexpr Duration kOperationTime = 10min;
+constexpr double kSearchesInAWrite = 8;
 
 enum class Body : uint8_t { none, archive, image, notes, order, vocabulary };
 
@@ -303,13 +304,15 @@ Task<HttpResponse> Api::answer(HttpRequest request) {
   }
   const Route& route = **find_route(request);
   const Time arrived = site_.runtime.clock.now() - request.waited;
+  const double client_share = clients_.count(request.client_name(), route.changes_something() ? kSearchesInAWrite : 1);
   Outcome<HttpResponse> outcome =
       Failure{Failure::Kind::busy, "this peer is answering as many such requests as it can; try again shortly"};
   if (is_ending_ && route.needs_network) {
     outcome = has_left();
-  } else if (size_t& in_flight = in_flight_[route.handler]; in_flight < route.most_at_once) {
+  } else if (size_t& in_flight = in_flight_[route.handler];
+             dht::is_within(route.most_at_once, in_flight, client_share)) {
     ++in_flight;
-    outcome = co_await dispatch(std::move(request));
+    outcome = co_await dispatch(std::move(request), client_share);
     --in_flight;
   }
   HttpResponse response = outcome ? std::move(*outcome) : HttpResponse::of(outcome.failure());
@@ -334,7 +337,7 @@ std::string Api::common_headers(std::string_view /*origin*/) const {
   return fmt::format("Mosaic-Clock: {}\r\n", clock_.reading());
 }
 
-Reply Api::dispatch(HttpRequest request) {
+Reply Api::dispatch(HttpRequest request, double client_share) {
   if (request.waited > 0us) {
     site_.node.rpc().note_wait(request.waited);
   }
@@ -343,7 +346,8 @@ Reply Api::dispatch(HttpRequest request) {
       .site = site_,
       .parameters = Parameters(request.query, request.is_public ? route.public_parameters.value() : route.parameters),
       .time_limit = route.time_limit,
-      .proof = std::move(request.proof)};
+      .proof = std::move(request.proof),
+      .client_share = client_share};
   if (const std::string_view text = *match_path(route, request.path); !text.empty()) {
     const std::optional<search::ImageId> id = search::ImageId::parse(text);
     if (!id) {
@@ -374,8 +378,9 @@ Reply Api::dispatch(HttpRequest request) {
   if (route.body != Body::image) {
     call.body = std::move(request.body);
   } else if (!call.parameters.failure() && !names_stored_image) {
-    Outcome<vision::Features> image = co_await site_.images.read(
-        std::move(request.content_type), std::move(request.body), &call.parameters, route.handler == search_images);
+    Outcome<vision::Features> image =
+        co_await site_.images.read(std::move(request.content_type), std::move(request.body), &call.parameters,
+                                   route.handler == search_images, client_share);
     if (!image) {
       co_return image.failure();
     }

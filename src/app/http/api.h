@@ -3,6 +3,7 @@
 #include <map>
 
 #include "app/http/access.h"
+#include "app/http/client_shares.h"
 #include "app/http/routes.h"
 #include "app/http/run_clock.h"
 #include "app/http/server.h"
@@ -19,13 +20,14 @@ class Api final : public HttpService {
   std::string common_headers(std::string_view origin) const override;
 
  private:
-  Reply dispatch(HttpRequest request);
+  Reply dispatch(HttpRequest request, double client_share);
   // Before the peer ends: refuses new requests, and waits a while for those that it has taken.
   Task<> finish_requests();
 
   Site site_;
   Access access_;
   RunClock clock_;
+  ClientShares clients_{site_.runtime.clock};
   // Requests being answered, by their route.
   std::map<Reply (*)(Call), size_t> in_flight_;
   bool is_ending_ = false;

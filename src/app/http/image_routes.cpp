@@ -214,7 +214,7 @@ Reply edit_listing(Call call) {
 
 Reply search_images(Call call) {
   Parameters& parameters = call.parameters;
-  search::Query query;
+  search::Query query{.client_share = call.client_share};
   search::SearchOptions& options = query.options;
   options.k = parameters.integer("k", 1, search::kMaxResults).value_or(options.k);
   options.time_limit = call.time_limit;
@@ -260,7 +260,7 @@ Reply find_copies(Call call) {
     co_return *call.parameters.failure();
   }
   const search::PublisherId own = call.site.node.publisher().id();
-  search::Query query;
+  search::Query query{.client_share = call.client_share};
   query.image = call.id;
   query.options.k = search::kMaxResults;
   query.options.min_score = kLeastScoreOfACopy;

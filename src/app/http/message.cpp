@@ -1,6 +1,10 @@
 #include "app/http/message.h"
 
+#include <arpa/inet.h>
+
 #include "app/http/json.h"
+#include "app/http/text.h"
+#include "app/peer/addresses.h"
 
 namespace mosaic::app {
 
@@ -37,6 +41,21 @@ ErrorCode code_of(Failure::Kind kind) {
 }  // namespace
 
 std::string_view error_code(Failure::Kind kind) { return code_of(kind).name; }
+
+// A proxy appends its own client to the header, and whatever stands before that may be made up.
+std::string HttpRequest::client_name() const {
+  const std::string_view header = forwarded_for;
+  const std::string forwarded(trimmed(header.substr(header.rfind(',') + 1)));
+  if (!is_local(client) || forwarded.empty()) {
+    return Address{client.host, 0}.text();
+  }
+  // One line has a whole /64.
+  if (in6_addr six{}; inet_pton(AF_INET6, forwarded.c_str(), &six) == 1) {
+    return IN6_IS_ADDR_V4MAPPED(&six) ? forwarded : std::string(std::begin(six.s6_addr), std::begin(six.s6_addr) + 8);
+  }
+  // Some proxies add the port.
+  return forwarded.substr(0, std::min<size_t>(forwarded.rfind(':'), INET6_ADDRSTRLEN));
+}
 
 Failure BodyLimit::refusal() const {
   return {Failure::Kind::too_large, fmt::format("the body is over the limit of {} bytes{}", bytes, advice)};

@@ -44,6 +44,9 @@ struct HttpRequest {
   bool is_public = false;
   // Counts it among its client's requests under way.
   std::shared_ptr<void> place{};
+
+  // The same for all requests from one address, also through a proxy nearby.
+  std::string client_name() const;
 };
 
 struct HttpResponse {

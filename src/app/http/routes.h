@@ -55,9 +55,11 @@ struct Call {
   std::function<bool()> is_awaited;
   // See HttpRequest::proof.
   std::shared_ptr<dht::ReadProof> proof;
+  // See dht::Admission.
+  double client_share = 1;
 
   Time deadline() const { return site.runtime.clock.now() + time_limit; }
-  search::WriteLimit write_limit() const { return {deadline(), is_awaited}; }
+  search::WriteLimit write_limit() const { return {deadline(), is_awaited, client_share}; }
 };
 
 using Reply = Task<Outcome<HttpResponse>>;

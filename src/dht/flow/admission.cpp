@@ -36,7 +36,6 @@ constexpr Duration kWriteRetry = 100ms;
 constexpr double kPressureThatPasses = 2;
 
 constexpr Duration kNotableGap = 10ms;
-// So modest clients pass the limits on memory by a quarter at most.
 constexpr double kLeastShareOfMemory = 0.8;
 
 // A search sends about 10 KB, and that should take a small part of its usual 2 s.
@@ -55,11 +54,11 @@ size_t part_of(size_t requests, double client_share) {
   return std::lround(static_cast<double>(requests) * client_share);
 }
 
-bool fill_memory(size_t requests, size_t limit, double client_share) {
-  return part_of(requests, std::max(client_share, kLeastShareOfMemory)) >= limit;
-}
-
 }  // namespace
+
+bool is_within(size_t limit, size_t running, double client_share) {
+  return part_of(running, std::max(client_share, kLeastShareOfMemory)) < limit;
+}
 
 double Admission::draw_lot(double client_share) {
   return std::exponential_distribution(std::numbers::ln2)(random_) - std::log2(client_share);
@@ -79,7 +78,7 @@ bool Admission::is_refusing_searches(double client_share) const {
 }
 
 bool Admission::has_room_for_search(double client_share) const {
-  if (fill_memory(searches_, kMaxSearches, client_share)) {
+  if (!is_within(kMaxSearches, searches_, client_share)) {
     return false;
   }
   const size_t running = part_of(searches_, client_share);
@@ -151,7 +150,7 @@ Task<Ticket> Admission::admit_write(Time deadline, double client_share) {
 }
 
 Task<Ticket> Admission::wait_for_room(Time deadline, double client_share) {
-  if (fill_memory(writes_in_flight(), kMaxWrites, client_share)) {
+  if (!is_within(kMaxWrites, writes_in_flight(), client_share)) {
     co_return Ticket::refused(kTooManyWrites);
   }
   if (fills_upload(part_of(writes_in_flight(), client_share), kBytesPerSecondOfAPublish)) {
@@ -185,8 +184,8 @@ Task<Ticket> Admission::wait_for_room(Time deadline, double client_share) {
 bool Admission::holds_background_back() const { return rpc_.pressure().background_gap() > kNotableGap; }
 
 Ticket Admission::admit_removal(double client_share) {
-  return fill_memory(writes_in_flight(), kMaxWrites, client_share) ? Ticket::refused(kTooManyWrites)
-                                                                   : Ticket::counted_in(removals_);
+  return !is_within(kMaxWrites, writes_in_flight(), client_share) ? Ticket::refused(kTooManyWrites)
+                                                                  : Ticket::counted_in(removals_);
 }
 
 }  // namespace mosaic::dht

@@ -76,4 +76,7 @@ class Admission {
   Counters counters_;
 };
 
+// Whether one more may run beside so many, under a limit that bounds memory. Modest clients pass it by a quarter.
+bool is_within(size_t limit, size_t running, double client_share);
+
 }  // namespace mosaic::dht

@@ -96,7 +96,7 @@ Task<Outcome<size_t>> Notes::absorb(dht::Batch entries, Time deadline) {
 }
 
 Task<Outcome<size_t>> Notes::save_all(std::map<dht::Key, Drafts> shards, WriteLimit limit) {
-  const dht::Ticket ticket = co_await dht_.admission().admit_write(limit.deadline);
+  const dht::Ticket ticket = co_await dht_.admission().admit_write(limit.deadline, limit.client_share);
   if (!ticket) {
     co_return refusal(ticket);
   }

@@ -55,6 +55,8 @@ struct Query {
   SearchOptions options;
   // Optional. One that was made when the request began has had a head start.
   std::shared_ptr<dht::ReadProof> proof{};
+  // See dht::Admission.
+  double client_share = 1;
 };
 
 // Of an image that is identical to a part of the query. No other copy scores as much, and it never rounds to 1.

@@ -82,6 +82,7 @@ Searcher::Searcher(Runtime& runtime, dht::Admission& admission, const dht::Direc
 struct Searcher::Attempt {
   const SearchOptions& options;
   Time deadline;
+  double client_share;
   dht::ReadProof* proof;
   std::vector<Leftovers> leftovers;
 };
@@ -92,14 +93,15 @@ Task<Outcome<SearchAnswer>> Searcher::search(Query query) {
   }
   query.options.blocks = blocks_;
   const Time deadline = runtime_.clock.now() + query.options.time_limit;
-  dht::Ticket ticket = co_await admission_.admit_search(deadline);
+  dht::Ticket ticket = co_await admission_.admit_search(deadline, query.client_share);
   if (!ticket) {
     co_return refusal(ticket);
   }
   if (!query.proof) {
     query.proof = std::make_shared<dht::ReadProof>(reads_);
   }
-  Attempt attempt{.options = query.options, .deadline = deadline, .proof = query.proof.get()};
+  Attempt attempt{
+      .options = query.options, .deadline = deadline, .client_share = query.client_share, .proof = query.proof.get()};
   Outcome<SearchAnswer> answer = co_await search_all(&query, &attempt, std::move(ticket));
   if (const Time last_moment = deadline - kTimeToAnswer; !co_await query.proof->holds(last_moment)) {
     if (runtime_.clock.now() >= last_moment) {
@@ -108,7 +110,7 @@ Task<Outcome<SearchAnswer>> Searcher::search(Query query) {
                             "too few peers answered in time to show that the results are current; try again, or "
                             "allow a longer deadline"};
     }
-    dht::Ticket second = co_await admission_.admit_search(deadline);
+    dht::Ticket second = co_await admission_.admit_search(deadline, query.client_share);
     if (!second) {
       co_return refusal(second);
     }
@@ -175,7 +177,7 @@ Task<Outcome<SearchAnswer>> Searcher::search_all(const Query* query, Attempt* at
 }
 
 Task<Outcome<SearchAnswer>> Searcher::search_view(const vision::View* view, Attempt* attempt) {
-  dht::Ticket ticket = co_await admission_.admit_search(attempt->deadline);
+  dht::Ticket ticket = co_await admission_.admit_search(attempt->deadline, attempt->client_share);
   if (!ticket) {
     co_return refusal(ticket);
   }

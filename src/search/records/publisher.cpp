@@ -112,7 +112,7 @@ Task<Outcome<Published>> Publisher::amend(ImageId id, ListingEdit edit, WriteLim
   if (std::optional<Failure> failure = check_sizes({}, edit)) {
     co_return *failure;
   }
-  dht::Ticket ticket = co_await dht_.admission().admit_write(limit.deadline);
+  dht::Ticket ticket = co_await dht_.admission().admit_write(limit.deadline, limit.client_share);
   if (!ticket) {
     co_return refusal(ticket);
   }
@@ -144,7 +144,7 @@ Task<Outcome<Published>> Publisher::draft_and_save(vision::Features features, Pu
   if (std::optional<Failure> failure = check_limits(features, job.edit)) {
     co_return *failure;
   }
-  job.ticket = co_await dht_.admission().admit_write(job.limit.deadline);
+  job.ticket = co_await dht_.admission().admit_write(job.limit.deadline, job.limit.client_share);
   if (!job.ticket) {
     co_return refusal(job.ticket);
   }
@@ -219,7 +219,7 @@ Task<Outcome<Published>> Publisher::save_all(PublishJob* job) {
     job->may_be_stored = true;
     first_missed_at = first_missed_at.value_or(runtime_.clock.now());
     co_await turns_.back_off(job, *first_missed_at);
-    job->ticket = co_await dht_.admission().admit_write(deadline);
+    job->ticket = co_await dht_.admission().admit_write(deadline, job->limit.client_share);
     if (!job->ticket) {
       co_return refusal(job->ticket);
     }

@@ -37,7 +37,7 @@ Reading reading_of(const OwnState& own, const std::optional<std::string>& name) 
 }  // namespace
 
 Task<Outcome<Removal>> Remover::remove(Target target, WriteLimit limit) {
-  const dht::Ticket ticket = dht_.admission().admit_removal();
+  const dht::Ticket ticket = dht_.admission().admit_removal(limit.client_share);
   if (!ticket) {
     co_return refusal(ticket);
   }
@@ -45,7 +45,7 @@ Task<Outcome<Removal>> Remover::remove(Target target, WriteLimit limit) {
 }
 
 Task<Outcome<Removal>> Remover::remove_named(std::string name, WriteLimit limit) {
-  const dht::Ticket ticket = dht_.admission().admit_removal();
+  const dht::Ticket ticket = dht_.admission().admit_removal(limit.client_share);
   if (!ticket) {
     co_return refusal(ticket);
   }

@@ -57,7 +57,7 @@ Task<Outcome<dht::Version>> Turns::take(PublishJob* job) {
     if (job->is_superseded) {
       co_return version;
     }
-    job->ticket = co_await dht_.admission().admit_write(deadline);
+    job->ticket = co_await dht_.admission().admit_write(deadline, job->limit.client_share);
     if (!job->ticket) {
       co_return refusal(job->ticket);
     }

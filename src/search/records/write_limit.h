@@ -13,11 +13,13 @@ namespace mosaic::search {
 struct WriteLimit {
   // NOLINTNEXTLINE(google-explicit-constructor)
   WriteLimit(
-      Time until, std::function<bool()> awaited = [] { return true; })
-      : deadline(until), is_awaited(std::move(awaited)) {}
+      Time until, std::function<bool()> awaited = [] { return true; }, double share = 1)
+      : deadline(until), is_awaited(std::move(awaited)), client_share(share) {}
 
   Time deadline;
   std::function<bool()> is_awaited;
+  // See dht::Admission.
+  double client_share;
 };
 
 }  // namespace mosaic::search
