@@ -90,10 +90,9 @@ void Caller::finish(uint32_t id, std::optional<Reply> reply) {
 Duration Caller::first_patience(const Call& call) const {
   // A request of several bursts gets receipts, and the loss of one of those should be noticed quickly.
   const Duration hold = call.request.bursts_sent() <= 1 ? call.options.expected_hold : 0s;
-  const Duration usual =
-      channel_.routes().patience(call.to.address) + kHandlingTime[index_of(call.method.priority)] + hold;
+  const Duration usual = channel_.routes().patience(call.to.address) + kHandlingTime[index_of(call.method.priority)];
   const Duration for_queues = std::max(2 * meter_.congestion(), meter_.pressure().stretched(usual) - usual);
-  return usual + std::min(for_queues, call.options.timeout / kLeastTries);
+  return hold + usual + std::min(for_queues, call.options.timeout / kLeastTries);
 }
 
 Frame Caller::frame_for(const Call& call, FrameKind kind) const {

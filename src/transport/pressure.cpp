@@ -9,9 +9,9 @@ namespace {
 using Seconds = std::chrono::duration<double>;
 
 // Among more peers than this, a search waits for the worst of ever more queues, and their mean varies less by chance.
-// Among 900, a middling queue of 1 ms makes it ten times slower.
 constexpr double kFewPeers = 128;
-constexpr Duration kShortestBearable = 400us;
+// Peers that share cores reach 1 ms with a third of them idle, since each search wakes a hundred at once.
+constexpr Duration kShortestBearable = 3ms;
 constexpr int kSearchesBearTimes = 2;
 constexpr double kMostExcess = 6;
 constexpr Duration kSignsHold = 500ms;

@@ -67,11 +67,26 @@ TEST_F(PressureTest, BackgroundWorkAndPublishesYieldBeforeSearches) {
 }
 
 TEST_F(PressureTest, ALargeNetworkBearsShorterQueues) {
-  bear({.queue = 3ms}, 3s);
+  bear({.queue = 10ms}, 3s);
   EXPECT_FALSE(pressure.has_lasted());
   pressure.set_peer_count(4800);
-  bear({.queue = 3ms}, 3s);
+  bear({.queue = 10ms}, 3s);
   EXPECT_TRUE(pressure.has_lasted());
+}
+
+TEST_F(PressureTest, TheQueuesOfCoresThatAreHalfIdleShedNothingAtAnySize) {
+  pressure.set_peer_count(60'000);
+  EXPECT_NEAR(bear({.queue = 2ms, .lookups = 20}, 30s), 20, 0.1);
+  EXPECT_EQ(pressure.on_publishes(), 0);
+}
+
+TEST_F(PressureTest, TheStrainOutlastsALull) {
+  bear({.queue = 40ms}, 2s);
+  bear({}, 2s);
+  EXPECT_EQ(pressure.on_publishes(), 0);
+  EXPECT_TRUE(pressure.is_strained());
+  bear({}, 2s);
+  EXPECT_FALSE(pressure.is_strained());
 }
 
 TEST_F(PressureTest, SearchesAllPassAsSoonAsAFloodEnds) {

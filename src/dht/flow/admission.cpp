@@ -32,8 +32,8 @@ constexpr Duration kQueueForManyWrites = 3ms;
 constexpr Duration kWritesYieldFor = 1s;
 constexpr Duration kLongestWriteWait = 3s;
 constexpr Duration kWriteRetry = 100ms;
-// By so much it can fall during that wait.
-constexpr double kPressureThatPasses = 2;
+// Those that lack more do not wait, or they would all get in at once in a lull.
+constexpr double kPressureThatPasses = 0.5;
 
 constexpr Duration kNotableGap = 10ms;
 constexpr double kLeastShareOfMemory = 0.8;

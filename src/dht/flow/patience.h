@@ -6,8 +6,7 @@
 
 namespace mosaic::dht {
 
-// A timer for a wait whose end would make more work. It is `Pressure::stretched`, by the pressure at its end, since it
-// may begin in a calm. While the network is strained, it does not end at all as long as `has_hope`.
+// A timer for a wait whose end would make more work. Under pressure it goes on for as long as `has_hope`.
 class Patience {
  public:
   Patience(Clock& clock, const transport::Rpc& rpc, std::function<bool()> has_hope, std::function<void()> on_end)
@@ -17,14 +16,13 @@ class Patience {
         on_end_(std::move(on_end)),
         timer_(clock) {}
 
-  void set(Time since, Duration usual) { look_at(since + usual, since, usual); }
+  void set(Time since, Duration usual) { look_at(since + usual, usual / 4); }
 
  private:
-  void look_at(Time when, Time since, Duration usual) {
-    timer_.set(when, [this, since, usual] {
-      const Time now = clock_.now();
-      const bool goes_on = now < since + pressure_.stretched(usual) || (pressure_.is_strained() && has_hope_());
-      goes_on ? look_at(now + (usual / 4), since, usual) : on_end_();
+  void look_at(Time when, Duration gap) {
+    timer_.set(when, [this, gap] {
+      const bool goes_on = (pressure_.on_publishes() > 0 || pressure_.is_strained()) && has_hope_();
+      goes_on ? look_at(clock_.now() + gap, gap) : on_end_();
     });
   }
 

@@ -9,7 +9,6 @@ namespace {
 constexpr size_t kFirstOfAllPeers = 1024;
 // Two often meet by chance.
 constexpr size_t kLeastFirst = 2;
-constexpr double kOpensForEach = 5;
 // By then a flood at all peers would have shown, so this one is a lone bulk publisher's.
 constexpr Duration kWorkShowsWithin = 2s;
 
@@ -39,7 +38,7 @@ bool WriteWindow::has_room(size_t running, Duration waited_in_calm) const {
 
 void WriteWindow::note_end(Time admitted_at, size_t running, size_t waiting) {
   const auto others = static_cast<double>(running + waiting - 1);
-  opened_by_ = std::clamp(opened_by_ + (pressure_.on_publishes() > 0 ? -1 : kOpensForEach), 0.0, 2 * others);
+  opened_by_ = std::clamp(opened_by_ + (pressure_.on_publishes() > 0 ? -1 : 1), 0.0, 2 * others);
 
   const Time now = clock_.now();
   if (now - admitted_at < kSlow / 2) {
@@ -48,11 +47,12 @@ void WriteWindow::note_end(Time admitted_at, size_t running, size_t waiting) {
     // Aims at quick writes, since a queue's wait is in proportion to its length. With too many in a slow holder's
     // queue, all miss their deadlines and none is saved.
     const double share = std::chrono::duration<double>(kSlow / 2) / (now - admitted_at);
-    limit_ = std::max(share * static_cast<double>(running),
-                      std::min(kLeastLimit, kLeastOfAllPeers / static_cast<double>(pressure_.peer_count())));
+    // Without others at the door, a fault is more likely than a flood.
+    const double least = waiting > 1 ? kLeastOfAllPeers / static_cast<double>(pressure_.peer_count()) : kLeastLimit;
+    limit_ = std::max(share * static_cast<double>(running), std::min(kLeastLimit, least));
     limited_at_ = now;
   }
-  // Among many peers, even one publish at each can be too many. Without others at the door, a fault is more likely.
+  // Among many peers, even one publish at each can be too many.
   if (limit_ < 1 && now < limited_at_ + kLimitHolds && waiting > 1) {
     rests_until_ =
         now + std::min(std::chrono::duration_cast<Duration>((now - admitted_at) * (1 / limit_ - 1)), kLongestRest);

@@ -162,7 +162,7 @@ Task<std::optional<transport::Reply>> Hubs::ask(PeerInfo hub, std::string reques
   // Going round a hub costs many times the messages, so it is worst just when all hubs are late.
   Patience patience(
       context_.clock(), context_.rpc, [&call] { return call.was_heard(); }, [&answer] { answer.set(std::nullopt); });
-  patience.set(now, schedule.limit + kRoundTrip);
+  patience.set(now, schedule.limit + kRoundTrip + (2 * context_.rpc.congestion()));
   co_return co_await answer.future();
 }
 

@@ -27,6 +27,12 @@ class HubNetwork : public TestNetwork {
     ASSERT_TRUE(world.run_until([this] { return writes_.size() == 0; }));
   }
 
+  void run_with_queue(Duration queue, Duration length) {
+    for (const Time end = world.now() + length; world.now() < end; world.run_for(2ms)) {
+      std::ranges::for_each(peers, [&](TestPeer& peer) { peer.running->rpc.note_wait(queue); });
+    }
+  }
+
   // Returns the datagrams of writes that it took.
   uint64_t write_from_many(bool through_hubs) {
     const uint64_t before = write_datagrams();
@@ -167,17 +173,12 @@ TEST(Hubs, ThatDeclineAreStoodInForByOthers) {
 TEST(Hubs, ThatAreLateAreWaitedForOnlyUnderPressure) {
   for (const Duration queue : {0ms, 200ms}) {
     HubNetwork network(8);
-    const auto run_for = [&](Duration length) {
-      for (const Time end = network.world.now() + length; network.world.now() < end; network.world.run_for(2ms)) {
-        std::ranges::for_each(network.peers, [&](TestPeer& peer) { peer.running->rpc.note_wait(queue); });
-      }
-    };
     for (TestPeer& peer : network.peers) {
       peer.running->store.sync_time = [] { return 1s; };
     }
-    run_for(3s);
+    network.run_with_queue(queue, 3s);
     network.start_write(network.peers[0], network.spread_over_ring(60));
-    run_for(4s);
+    network.run_with_queue(queue, 4s);
     EXPECT_EQ(network.count(saved), 1);
     EXPECT_EQ(network.total(&HubCounters::shares_unsaved), queue == 0ms ? 1 : 0);
   }

@@ -293,7 +293,7 @@ void publish_flood(Trial& trial, Report& report) {
            spell.seconds();
   };
   double peak = 0;
-  for (double rate = 4 * usual.publishes; peak == 0 || peak > rate / 2; rate *= 1.4) {
+  for (double rate = 8 * usual.publishes; peak == 0 || peak > rate / 2; rate *= 1.4) {
     trial.traffic.set_rates({.searches = usual.searches, .publishes = rate});
     peak = std::max({peak, acknowledged(trial.run(5s)), 1.0});
   }

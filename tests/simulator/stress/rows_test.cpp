@@ -73,5 +73,14 @@ TEST(Teams, ATenthIsLostAndOneMachineIsCapped) {
   expect_passes("lost_and_capped", {.peers = 120, .machines = 20, .length = 90s});
 }
 
+// If late hubs are gone round, the goodput falls to a fiftieth.
+TEST(Hubs, TenTimesThePublishesThatTheyCarry) {
+  expect_open_bug("a-floods-first-seconds",
+                  {{"goodput, % of peak", {.least = 40}},
+                   {"seconds in which a holder was suspended", {}},
+                   {"seconds until service is back", {.most = 15}}},
+                  "publish_flood", {.peers = 360});
+}
+
 }  // namespace
 }  // namespace mosaic::simulator

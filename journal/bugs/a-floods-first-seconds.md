@@ -1,0 +1,17 @@
+# A sudden flood at all peers costs its first seconds (open)
+
+**Found by** the simulator's rows among 360 peers, after [the pressure](../pressure.md) had ended the lasting collapse.
+
+**How it shows.** The load jumps to ten times capacity, at all peers in the same moment.
+
+| flood | what happens |
+| --- | --- |
+| searches, `overload_10 --seconds 12` | 17 searches complete in the first 3 s. From the fifth second about 205 a second do, of a peak of 218. The whole flood keeps 71%. |
+| publishes, `publish_flood` | About 720 get in within a second, which is 6 s of work. Some miss their deadline, and holders on the busiest machines are suspended. Service is back 5 s or a little more after the end. |
+
+**Cause.** At ten times capacity a peer gets only three or four requests a second, so it cannot tell its first ones from chance. Whatever tells it of the others must cross the queues that they have made.
+
+**Rejected, on paper.** A limit on how fast the whole network's load may grow would refuse honest bursts on strong machines, and one bulk client would shut every other user out for a second or two.
+Letting requests wait for half a second without refusing them only puts the same flood off.
+
+**Test.** `Hubs.TenTimesThePublishesThatTheyCarry` is an expected failure. It fails for real below 40% of the peak.
