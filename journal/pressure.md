@@ -13,3 +13,82 @@ Real peers ran on 32 quiet cores at their share of the full load, before this ch
 | 4,800 | prototype | 88%, then 0% | 46%, then not recorded |
 
 A starved peer sent half as many datagrams again. [The first trial of 60,000 peers](sixty-thousand-peers.md) ended much the same way.
+
+## The cause, by kind of message
+
+`mosaic-stress publish_flood --peers 360 --timeline` counts each second's datagrams by method. This run is of the first version of the pressure, which still collapsed.
+
+| second | shares to hubs | writes to first holders | forwards | publishes of that second that succeeded |
+| --- | --- | --- | --- | --- |
+| at capacity | 4,900 | 6,800 | 20,000 | 132 of 132 |
+| the flood's first | 5,400 | 11,400 | 24,300 | 9 of 1,139 |
+| its fifth | 3,100 | 18,100 | 14,600 | 4 |
+| its eighth | 1,900 | 14,600 | 6,900 | 10 |
+
+Writes nearly tripled while the forwards, which are the useful work, fell to a third. A hub that was 2 s late was gone round, and the publish then wrote to every first holder itself.
+That made all hubs later still. What missed its deadline came back 20 s later to be finished. The old door saw none of it in time, since it waited for queues of 15 ms, and publishes are already failing at 5.
+
+## What we chose
+
+| choice | why |
+| --- | --- |
+| One pressure, with a lasting part, in place of a threshold for each kind of work | A share that only follows the queue needs a long queue to shed much |
+| The bearable queue falls from 25 ms to 3 ms as the network grows | A search among thousands waits for the worst of a hundred queues. A few peers on a laptop meet 25 ms by chance |
+| Under pressure a hub that has been heard is waited for until the deadline | Going round it is worst just when all are late. A silent one is gone round as ever |
+| Unfinished publishes go through hubs, and background messages take turns | They pass no door, and an overload makes many |
+| A peer of a large network begins two publishes, and more only as they end | Their work shows a second or two later |
+| Peers learn the pace of lookups that fits | It holds the queue short at any offered load |
+| The retry account no longer feeds the congestion. The share of calls that lose a datagram does | An empty account made [a longer path](bugs/longer-paths-still-refuse-publishes.md) look like a full queue |
+| Under congestion, readers count holders with similar queues as equal | They moved as a herd on stale reports |
+
+## What each part gains alone
+
+One seed each. The peak is measured through the door and lay between 111 and 135 a second, so the counts are the fairer figure.
+
+| `publish_flood`, 360 peers | publishes a second | share of the peak |
+| --- | --- | --- |
+| late hubs get up to four times their usual time (a flood of 12 s, the rest of 20) | 2 | 1.5% |
+| living hubs are not gone round | 71 | 53% |
+| and the window opens by one for each end instead of five, and fewer wait at the door: **chosen** | 100 | 90% |
+| opening by one, from a first window of one | 91 | 67% |
+| the same, with half the controller's gains | 121 | 106% |
+
+The last is the best in a flood. But at the usual load about one publish in 25 meets another at its peer and would wait for it, and service took 7.8 s to return instead of 5.0.
+
+Among 12 peers with reads alone, at three times capacity:
+
+| change | share of capacity |
+| --- | --- |
+| none | 83% |
+| hedges ten times later | 86% |
+| twice as many searches may run | 86%, but among 6 peers the flood's start then made queues of 500 ms, and reads had to be confirmed |
+| reports of queues are kept longer | 81% |
+| holders within the congestion of the quickest count as equal: **chosen** | 88% |
+
+## Wrong guesses
+
+| we tried | what happened |
+| --- | --- |
+| A bearable queue of 0.4 ms from 1,000 peers | 1,440 real peers in a flood served 726 searches a second at a p99 of 30 ms, where the old door served 2,377 at 733 ms. And 3,000 peers under faults refused 8% of publishes while only 64% busy. One search wakes a hundred peers at once, so shared cores make such queues when half idle |
+| Stretching the wait for every hub | It was too short for a flood, and made a publish wait out a dead hub for 8 s |
+| Testing hubs among 120 simulated peers, to save time | It kept 4 to 7%. A network of that size bears 25 ms, and has no hubs of its own accord |
+| A tighter limit on running searches only in a surge | Within the noise of four seeds |
+
+## One client that floods a peer
+
+A client with 256 searches at once left the peer's other users 23%. We weighed three designs on paper, and built the last.
+
+| design | verdict |
+| --- | --- |
+| A fixed limit for each client | It slows a bulk client that has the peer to itself |
+| A limit only while others are seen | An occasional user's first request meets the whole flood, and it may have no second |
+| Judge each request by the load that would be left if nobody asked more than its client | One number scales every limit and the pressure. It is 1 for a lone client or equal ones, so they see no change |
+
+`tests/bugs/test_flooding_client.py` floods one of four real peers, while a user on another address sends 90 searches and 10 publishes. One run each, on a busy machine:
+
+| flood | the other user is served: 96fc6b6 | now | the flood is served: 96fc6b6 | now |
+| --- | --- | --- | --- | --- |
+| 6,000 searches a second | 61% | 100% | 4% | 8% |
+| 1,500 publishes a second | 92% | 100% | 21% | 17% |
+
+Programs on one address are one client. A flood can still take all of a peer's 4,096 connections.

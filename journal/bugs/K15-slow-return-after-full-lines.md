@@ -13,7 +13,7 @@
 **Fix.** After long queues, a peer that gets a flood of a few searches a second leaves gaps between them. Publishes wait from two running searches more than usual, not five. Beside congestion, the
 limit on running searches counts how much slower they have become. [Routing](../../docs/routing.md#overload) has the rules.
 
-**It is reduced, and still open.** Other changes came in meanwhile, so only the figures of one row can be compared.
+**That only reduced it.** Other changes came in meanwhile, so only the figures of one row can be compared.
 
 | simulated | without | with |
 | --- | --- | --- |
@@ -21,7 +21,7 @@ limit on running searches counts how much slower they have become. [Routing](../
 | 120 peers, seed 5: the earlier wait of publishes, beside other changes | back after 24 s | 4.6 s |
 | 12 peers, ten times | 64 to 71%, three seeds | 76 to 91%, six seeds, of which two miss the 80%. Back within 1.5 s |
 
-**What is left.** The row among 120 peers kept 72% on the final code, and was back after 5.35 s (seed 1). Since lookups are confirmed, its usual load is near what its lines carry, its measured peak
+**What was left.** The row among 120 peers kept 72% on the final code, and was back after 5.35 s (seed 1). Since lookups are confirmed, its usual load is near what its lines carry, its measured peak
 is less than that load, and ten times the peak is about one search a second at each peer. A peer cannot tell that from chance within seconds, so it keeps no gaps, and the door still swings.
 
 **Wrong guesses.**
@@ -34,4 +34,6 @@ is less than that load, and ten times the peak is about one search a second at e
 
 **Cost.** For 10 s after any congestion, a peer whose searches are slow for another reason, such as a range out of reach, runs as few as four at once and refuses the rest.
 
-**Tests.** `TwelvePeers.TenTimesWhatTheLinesCarry`, which we saw fail without the fix, and `SearchPaceTest`. `Teams.TenTimesWhatTheLinesCarry` is an expected failure.
+**Later,** [the pressure](../pressure.md) replaced the gaps and that cost. Among 120 peers, four seeds then kept 99 to 173% of a measured peak of 28 to 70 a second, and service was back within 1.1 s.
+
+**Tests.** `TwelvePeers.TenTimesWhatTheLinesCarry` and `Teams.TenTimesWhatTheLinesCarry`, with no excuse.

@@ -1,4 +1,4 @@
-# Publishes are still refused after paths have grown (open)
+# Publishes are still refused after paths have grown
 
 **Found by** the tester of the fixes to records and overload, a model. These are two gaps in [the fix for a longer path](longer-path-closes-the-door-for-minutes.md), 2e3bad9, which did not cause them:
 the build before it failed both, in one run each. The last release was not run.
@@ -15,8 +15,6 @@ Paths that are as long from the start cost nothing. The fix's own test has 110 m
 **Likely cause**, by reading. `Caller::note_progress` pays back at most one resend for each step of progress, and none once `is_kept_waiting`. So the retry account can still run short, and then the usual round trip stops adjusting.
 A peer that has run short also reports its longer path as a queue. Two such peers of four are a majority of the others' reports, which makes `CongestionMeter::may_be_a_longer_path` false and ends the paying back there too.
 
-**Not tried.** It was found too late to test a change to the door, so we neither traced it nor tried a fix.
+**Fix.** The retry account no longer feeds the congestion. A queue that overflows is told by the share of calls that really lose a datagram, which a longer path does not raise. See [the pressure](../pressure.md).
 
-**Cost.** None, since nothing was changed.
-
-**Test.** `test_peers_that_all_publish_refuse_nothing_after_paths_have_grown`, with an expected failure for each case. In our one run of 40 s, the distant peer refused 32 of 80 publishes, and with all paths longer the four refused 183 of 320. The controls refused none.
+**Test.** `test_peers_that_all_publish_refuse_nothing_after_paths_have_grown`, which now allows no refusal. In one run of 40 s before the fix, the distant peer refused 32 of 80 publishes, and with all paths longer the four refused 183 of 320. The controls refused none.
