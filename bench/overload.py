@@ -91,7 +91,8 @@ def describe(spell: Spell, summary: Any, counted: Counter[str]) -> str:
         f"{spell.searches:g},{spell.publishes:g}: searches {service(seconds, 'search')}, {search['partial']} partial, "
         f"p50 {search['p50_ms'] or 0:.0f} p99 {search['p99_ms'] or 0:.0f} ms; publishes {service(seconds, 'publish')}; "
         f"settled {service(settled, 'search')}, a second's p99 {tails[len(tails) // 2]:.0f}, "
-        f"{service(settled, 'publish')}; datagrams {each.get('datagrams_sent_total', 0):.0f}: "
+        f"{service(settled, 'publish')}; generator {summary['generator_late_p99_ms'] or 0:.0f} ms late; "
+        f"datagrams {each.get('datagrams_sent_total', 0):.0f}: "
         + " ".join(f"{METHODS.get(method, method)} {rate:.0f}" for method, rate in methods[:4])
     )
 

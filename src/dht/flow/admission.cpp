@@ -19,7 +19,9 @@ constexpr size_t kMaxSearches = 512;
 // A peer that runs many searches is itself a cause of the queues, and a limit acts sooner than a share can. It holds
 // for their number times the queue.
 constexpr Duration kQueueForOneSearch = 500ms;
+// So many may always run at one peer, and at all together, though each peer may run one.
 constexpr size_t kFewSearches = 4;
+constexpr size_t kFewAtAllPeers = 128;
 // The start of a flood looks like a stall, so for this long searches wait and see.
 constexpr Duration kLongestSearchWait = 200ms;
 constexpr Duration kSearchRetry = 10ms;
@@ -82,11 +84,12 @@ bool Admission::has_room_for_search(double client_share) const {
     return false;
   }
   const size_t running = part_of(searches_, client_share);
-  if (running < kFewSearches) {
+  const size_t few = std::clamp<size_t>(kFewAtAllPeers / rpc_.pressure().peer_count(), 1, kFewSearches);
+  if (running < few) {
     return true;
   }
   // A flood fills a line long before the congestion shows it. A late round trip alone may mean a longer path.
-  const bool suspects_flood = is_surge(kFewSearches) || rpc_.pressure().on_publishes() > 0;
+  const bool suspects_flood = is_surge(few) || rpc_.pressure().on_publishes() > 0;
   const Duration queue =
       std::max({rpc_.congestion(), rpc_.queue_delay(), suspects_flood ? rpc_.latest_path_excess() : 0us});
   return queue * running < kQueueForOneSearch;
