@@ -1,7 +1,7 @@
 # What a search costs, beside Faiss
 
 The target was half of Faiss's CPU at the same hard recall, at 0.96 and at 0.98, summed over 8 peers with HTTP and
-encryption. **It is missed: we take 0.53 of Faiss at 0.96, and 0.68 at 0.98.**
+encryption. **It is missed. We took 0.53 of Faiss at 0.96, and 0.68 at 0.98. The [latest measurement](#measured-a-third-time-with-proofs) gives 1.2 and 0.9.**
 
 We once reported 0.60 and 0.55, and have become a quarter cheaper since. Those figures flattered us. They were at
 slightly lower recall, a third of our queries matched nothing, and Faiss's present index is better: it reaches 0.98 with
@@ -59,6 +59,23 @@ at `09b1df1`, and its changed parts were not profile-guided. Faiss 1.15 was buil
 
 The medians give 0.75 of Faiss at 0.96 and 0.63 near 0.98, so half is still missed. The second figure flatters us, since our recall was 0.002 lower: with 8,192
 lists, one run of Faiss reached 0.979 in 2.2 ms, and 0.977 in 1.65.
+
+## Measured a third time, with proofs
+
+A new draw of 16,000 images, with 3,231 easy and 3,231 hard queries, at `ed9ec88`. Faiss 1.16 was built as above. Its settings are the best of 24, with 4,096 or 8,192 lists, and were then trimmed to the recall.
+Both sides ran on four cores of a machine that was otherwise full. Three runs in turn:
+
+| | hard recall@1 | CPU, ms | over Faiss |
+| --- | --- | --- | --- |
+| Mosaic, `max_words=28` | 0.960, 0.960, 0.961 | 1.54, 1.17, 1.31 | **1.23** |
+| Faiss, 1 list of 4,096, k 6, 132 descriptors | 0.962 | 0.93, 1.22, 1.06 | |
+| Mosaic, `max_words=64` | 0.980, 0.979, 0.979 | 1.86, 1.65, 1.64 | **0.91** |
+| Faiss, 2 lists, k 4, 180 descriptors | 0.980 | 1.92, 1.79, 1.80 | |
+| Mosaic, `max_words=1` (one run) | 0.247 | 0.80 | |
+
+Most of the change is Faiss's, which is a quarter to a third quicker than last time. A search for one descriptor already takes 0.8 ms, and half of Faiss is 0.53 and 0.9. So no change to the lookups can meet the target.
+With 40 words the store takes about a fifth, the kernel 21%, and the C library, mostly allocating and copying, 11%. No function has over 6.4%.
+Eight peers that sleep between messages probably lose more to a full machine than one busy thread does, but we have no quiet run to show it.
 
 ## As the collection grows
 
