@@ -25,7 +25,8 @@ include(cmake/profile.cmake)
 
 mosaic_layer(runtime)
 mosaic_layer(transport runtime)
-target_link_libraries(mosaic_transport PUBLIC ${GCRYPT_ARCHIVE} ${GPG_ERROR_ARCHIVE})
+# Shared, since its licence is the LGPL. Every Debian 12 has it, because apt needs it.
+target_link_libraries(mosaic_transport PUBLIC gcrypt)
 mosaic_layer(dht transport)
 mosaic_layer(vision runtime)
 mosaic_layer(storage dht vision)

@@ -3,8 +3,6 @@ find_package(Boost 1.81 REQUIRED)
 find_program(PROTOC protoc REQUIRED)
 # Archives, so that the program runs when copied to a machine without these packages.
 find_library(SODIUM_ARCHIVE libsodium.a REQUIRED)
-find_library(GCRYPT_ARCHIVE libgcrypt.a REQUIRED)
-find_library(GPG_ERROR_ARCHIVE libgpg-error.a REQUIRED)
 find_library(PROTOBUF_ARCHIVE libprotobuf-lite.a REQUIRED)
 
 set(generated_dir ${CMAKE_BINARY_DIR}/generated)

@@ -11,3 +11,4 @@ A review compared the code with manuals and kernel sources. None of these had be
 | Every folder can be synced | `EINVAL` passes, and other errors do not | |
 | Every disk has hard links | A new secret gets its name by a rename that replaces nothing, if the link fails | That rename alone fails on NFS. With `O_EXCL`, a second peer or a crash can find the file empty |
 | A refused system call may give `EPERM` | `ENOSYS`, the only error on which glibc tries an older call | |
+| libgcrypt may be linked statically. Its licence, the LGPL, lets users replace it | It is a shared library. Every Debian 12 has it, through apt's need of libsystemd, so `mosaic` can still be copied there | OpenSSL's or libsodium's ciphers were [slower](transport.md) with a key for each pair |

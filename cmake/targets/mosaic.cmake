@@ -3,7 +3,7 @@ set(OPENSSL_USE_STATIC_LIBS TRUE)
 find_package(OpenSSL 3 REQUIRED)
 target_link_libraries(mosaic_app PUBLIC ${UTF8PROC_ARCHIVE} OpenSSL::SSL)
 
-# Needs only the C library at run time, so it can be copied to a bare Debian 12.
+# Needs only the C library and libgcrypt at run time, so it can be copied to a bare Debian 12.
 add_executable(mosaic src/main.cpp)
 target_link_libraries(mosaic PRIVATE mosaic_tools)
 if(NOT MOSAIC_SANITIZE)

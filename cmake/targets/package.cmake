@@ -24,8 +24,8 @@ install(CODE [[
   set(folder "${CMAKE_INSTALL_PREFIX}/share/doc/mosaic")
   file(REMOVE "$ENV{DESTDIR}${folder}/copyright")
   file(INSTALL "${notice}" DESTINATION "${folder}")
-  foreach(package libboost1.81-dev libcli11-dev libfmt-dev libgcrypt20-dev libgpg-error-dev libopencv-core-dev
-                  libprotobuf-dev libsodium-dev libssl-dev libutf8proc-dev libxxhash-dev nlohmann-json3-dev)
+  foreach(package libboost1.81-dev libcli11-dev libfmt-dev libopencv-core-dev libprotobuf-dev libsodium-dev
+                  libssl-dev libutf8proc-dev libxxhash-dev nlohmann-json3-dev)
     # Some systems are set up to keep no documentation.
     set(text "See /usr/share/doc/${package}/copyright in that Debian package.\n")
     if(EXISTS /usr/share/doc/${package}/copyright)
@@ -44,5 +44,5 @@ set(CPACK_DEBIAN_PACKAGE_SECTION graphics)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_SOURCE_DIR}/packaging/postinst ${CMAKE_SOURCE_DIR}/packaging/prerm)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
-set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "ca-certificates, python3-numpy")
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "ca-certificates, curl, python3-numpy")
 include(CPack)
