@@ -53,3 +53,9 @@ peer's health leaves it out of the count of copies.
 **Limits.** A router that lets in all ports of a host that was called is caught before the first join. If its forwarding ends later,
 it is caught only in a network large enough that the peer has not lately called most hosts. And peers that are all behind one firewall are
 strangers enough for each other.
+
+## When 60,000 start together
+
+A joiner knows only its invite's contacts, and asks two to four of them. `mosaic cluster --hosts` gave every peer the first seven hosts, the founder among them. By arithmetic each would have had 17,000 to 34,000 knocks to make within a minute,
+and a joiner whose knocks fail twice restarts as a client. Now only a machine's first peer gets those. The others get the seven hosts before their own, which is about 500 knocks for each, and they reach the founder through the first peer.
+This was found by reading, and has not run at that size.

@@ -222,9 +222,9 @@ void Cluster::create(const ClusterOptions& options, std::chrono::seconds timeout
            .public_http = options.public_http,
            .peer_options = with_absolute_config(options.peer_options)};
   const bool whole_network = options.hosts_file.empty();
-  size_t founding_peers = options.peers;
+  Part part{options.peers};
   if (!whole_network) {
-    founding_peers = place_among_hosts(options);
+    part = place_among_hosts(options);
   } else if (options.peers < kFewestPeers) {
     throw std::runtime_error("a new cluster needs --peers, of 3 or more");
   } else {
@@ -245,11 +245,13 @@ void Cluster::create(const ClusterOptions& options, std::chrono::seconds timeout
   try {
     // On many machines, only the common contacts are sure to lead to the founder, and the first peer here spares them.
     const std::string joining = invite(whole_network ? file_.peers : std::vector{file_.peers.front()});
-    if (founding_peers > 0) {
-      initialize_founder(founding_peers, joining);
+    // Each joiner also asks its contacts on other hosts to knock, and a few peers cannot do that for 60,000.
+    const std::string following = whole_network ? joining : invite({file_.peers.front()}, part.neighbours);
+    if (part.founding_peers > 0) {
+      initialize_founder(part.founding_peers, joining);
     }
     for (ClusterPeer& peer : file_.peers) {
-      start(peer, joining);
+      start(peer, &peer == &file_.peers.front() ? joining : following);
     }
     file_.write(folder_);
     wait_until_ready(file_.peers, timeout);
@@ -274,7 +276,7 @@ void Cluster::write_missing_secrets() const {
   }
 }
 
-size_t Cluster::place_among_hosts(const ClusterOptions& options) {
+Cluster::Part Cluster::place_among_hosts(const ClusterOptions& options) {
   const std::vector<Host> hosts = read_hosts(options.hosts_file, options.base_port.value_or(options.ports_from));
   const size_t index = index_of_this_machine(hosts, options.host_index);
   const size_t founding_peers = options.founding_peers > 0 ? options.founding_peers : hosts.size() * options.peers;
@@ -294,7 +296,12 @@ size_t Cluster::place_among_hosts(const ClusterOptions& options) {
     file_.remote_contacts.push_back(hosts[other].address.text());
   }
   make_peers(options.peers, hosts[index].address.port, false);
-  return index == 0 && !options.join_only ? founding_peers : 0;
+  Part part{index == 0 && !options.join_only ? founding_peers : 0};
+  const size_t count = std::min(hosts.size(), app::Invite::kMaxContacts - 1);
+  for (const Host& host : std::span(hosts).subspan(index - std::min(index, count), count)) {
+    part.neighbours.push_back(host.address.text());
+  }
+  return part;
 }
 
 void Cluster::make_peers(size_t count, uint16_t first_port, bool skip_taken_ports) {
@@ -324,11 +331,12 @@ void Cluster::make_peers(size_t count, uint16_t first_port, bool skip_taken_port
   }
 }
 
-std::string Cluster::invite(const std::vector<ClusterPeer>& local_contacts) const {
+std::string Cluster::invite(const std::vector<ClusterPeer>& local_contacts,
+                            const std::vector<std::string>& remote_contacts) const {
   app::Invite invite{.secret = derive(folder_, "network")};
   const size_t most_remote = app::Invite::kMaxContacts - std::min(local_contacts.size(), app::Invite::kMaxContacts / 2);
-  for (size_t i = 0; i < std::min(file_.remote_contacts.size(), most_remote); ++i) {
-    invite.contacts.push_back(Address::parse(file_.remote_contacts[i]).value());
+  for (size_t i = 0; i < std::min(remote_contacts.size(), most_remote); ++i) {
+    invite.contacts.push_back(Address::parse(remote_contacts[i]).value());
   }
   for (const ClusterPeer& peer : local_contacts) {
     invite.contacts.push_back(Address::parse(peer.address).value());

@@ -58,10 +58,20 @@ class Cluster {
   void create(const ClusterOptions& options, std::chrono::seconds timeout);
   // Otherwise a peer would make a token or a key of its own.
   void write_missing_secrets() const;
-  // Fills in this machine's part, and returns how many peers found the network here: none unless it is the first host.
-  size_t place_among_hosts(const ClusterOptions& options);
+  struct Part {
+    // None unless this is the first host.
+    size_t founding_peers = 0;
+    // The hosts just before this one, or else the first few.
+    std::vector<std::string> neighbours{};
+  };
+  // Fills in this machine's part of the file.
+  Part place_among_hosts(const ClusterOptions& options);
   void make_peers(size_t count, uint16_t first_port, bool skip_taken_ports);
-  std::string invite(const std::vector<ClusterPeer>& local_contacts) const;
+  std::string invite(const std::vector<ClusterPeer>& local_contacts,
+                     const std::vector<std::string>& remote_contacts) const;
+  std::string invite(const std::vector<ClusterPeer>& local_contacts) const {
+    return invite(local_contacts, file_.remote_contacts);
+  }
   // That one, unless the network has closed.
   std::string invite_for_newcomers(const std::vector<ClusterPeer>& running, size_t count) const;
   // All that follows `mosaic peer` in its command.
