@@ -3,14 +3,19 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <numeric>
 #include <ranges>
 
 #include "dht/common_wire.h"
 #include "dht/era.h"
 #include "dht/placement/shape.h"
+#include "dht/recovery/suspects.h"
 
 namespace mosaic::dht {
 namespace {
+
+// More are a sign of a partition, and their neighbours would be nearly everybody anyway.
+constexpr double kLargestShareOfSuspects = 1.0 / 16;
 
 // The holders fill from all the survivors' disks.
 Config rebuilt_from(Range range, const std::vector<PeerInfo>& survivors, Epoch epoch, uint64_t rebuild) {
@@ -36,6 +41,19 @@ bool has_lost_nothing_old(const Config& config, const std::vector<PeerInfo>& pre
     const bool has_old_writes = &set == &config.history.front() || set.size() == 1;
     return !has_old_writes || std::ranges::any_of(set, is_present);
   });
+}
+
+// Each write was saved on all the disks of one set.
+bool has_every_write(const Config& config, const Muster::Findings& findings) {
+  const Muster::Copies copies = findings.copies_of(config);
+  const auto has_fresh_copy = [&](const PeerInfo& peer) { return copies.contains(peer.id) && !copies.at(peer.id); };
+  return !config.history.empty() && std::ranges::all_of(config.history, [&](const DiskSet& set) {
+    return std::ranges::any_of(set, has_fresh_copy);
+  });
+}
+
+double share_of(const std::vector<Range>& ranges) {
+  return std::transform_reduce(ranges.begin(), ranges.end(), 0.0, std::plus(), share_of_ring);
 }
 
 // A stale copy can bring back what was removed since, so it is read only if no newer one stands in for it.
@@ -209,22 +227,11 @@ void ForcedRecovery::rebuild(const Config& config, const Muster::Findings& findi
   replicas_.announce(rebuilt, survivors);
 }
 
-Task<Recovery> ForcedRecovery::run() {
-  Lineage& lineage = replicas_.lineage();
-  if (!lineage.has_joined()) {
-    co_return Recovery{.failure = "nothing was rebuilt, since this peer has not joined. Run this at one that has"};
-  }
-  if (std::optional<Recovery> refusal = check_for_other_versions(context_.rpc)) {
-    co_return *refusal;
-  }
-  const Time began = context_.now();
-  const uint64_t former_root = lineage.root();
-  const Muster::Findings findings = co_await muster_.call();
-  if (std::optional<Recovery> refusal = check_for_other_versions(context_.rpc)) {
-    co_return *refusal;
-  }
+Task<ForcedRecovery::Diagnosis> ForcedRecovery::examine(std::vector<Range> suspects) {
+  Diagnosis diagnosis{.findings = co_await muster_.call(std::move(suspects))};
+  const Muster::Findings& findings = diagnosis.findings;
   if (findings.silent) {
-    co_return given_up_for(*findings.silent);
+    co_return diagnosis;
   }
   std::vector<Muster::Known> ranges;
   for (const Range part : findings.unserved) {
@@ -236,14 +243,50 @@ Task<Recovery> ForcedRecovery::run() {
     verdicts.push_back(is_stuck(range, &findings.present));
   }
   const std::vector<bool> are_stuck = co_await when_all(context_.clock(), std::move(verdicts));
-
-  std::vector<Config> stuck;
-  double stuck_share = 0;
   for (size_t i = 0; i < ranges.size(); ++i) {
     if (are_stuck[i]) {
-      stuck.push_back(ranges[i].config);
-      stuck_share += share_of_ring(ranges[i].config.range);
+      diagnosis.stuck.push_back(ranges[i].config);
+      diagnosis.may_lack_writes |= ranges[i].outdated || !has_every_write(ranges[i].config, findings);
     }
+  }
+  co_return diagnosis;
+}
+
+// In any doubt it calls everybody: a stranger may have the last copy, or this may be the small side of a partition.
+Task<ForcedRecovery::Diagnosis> ForcedRecovery::diagnose() {
+  const Time began = context_.now();
+  std::vector<Range> suspects;
+  if (context_.directory.peer_count() > Muster::kAskedAtOnce && replicas_.lineage().is_confirmed()) {
+    suspects = co_await find_suspects(context_.clock(), context_.directory);
+  }
+  if (!suspects.empty() && share_of(suspects) <= kLargestShareOfSuspects) {
+    Diagnosis nearby = co_await examine(std::move(suspects));
+    if (nearby.findings.reaches_most && !nearby.stuck.empty() && !nearby.may_lack_writes &&
+        !check_for_unread_disk(replicas_.lineage(), nearby.findings.present, began)) {
+      co_return nearby;
+    }
+  }
+  co_return co_await examine({});
+}
+
+Task<Recovery> ForcedRecovery::run() {
+  Lineage& lineage = replicas_.lineage();
+  if (!lineage.has_joined()) {
+    co_return Recovery{.failure = "nothing was rebuilt, since this peer has not joined. Run this at one that has"};
+  }
+  if (std::optional<Recovery> refusal = check_for_other_versions(context_.rpc)) {
+    co_return *refusal;
+  }
+  const Time began = context_.now();
+  const uint64_t former_root = lineage.root();
+  const Diagnosis diagnosis = co_await diagnose();
+  const Muster::Findings& findings = diagnosis.findings;
+  const std::vector<Config>& stuck = diagnosis.stuck;
+  if (std::optional<Recovery> refusal = check_for_other_versions(context_.rpc)) {
+    co_return *refusal;
+  }
+  if (findings.silent) {
+    co_return given_up_for(*findings.silent);
   }
   if (stuck.empty()) {
     co_return Recovery{};
@@ -254,6 +297,9 @@ Task<Recovery> ForcedRecovery::run() {
   if (std::optional<Recovery> refusal = check_for_unread_disk(lineage, findings.present, began)) {
     co_return *refusal;
   }
+  Recovery recovery;
+  std::ranges::transform(stuck, std::back_inserter(recovery.rebuilt), &Config::range);
+  const double stuck_share = share_of(recovery.rebuilt);
   const uint64_t new_root = stuck_share >= kShareForANewRoot ? findings.root : 0;
   if (std::optional<Recovery> refusal = check_for_broken_path(findings, stuck, new_root != 0)) {
     co_return *refusal;
@@ -275,10 +321,8 @@ Task<Recovery> ForcedRecovery::run() {
         "the network goes on with the {} peers that answered. Any other peer or client needs `mosaic peer --rejoin`",
         findings.present.size()));
   }
-  Recovery recovery;
   for (const Config& config : stuck) {
     rebuild(config, findings);
-    recovery.rebuilt.push_back(config.range);
   }
   if (const std::optional<Address> silent = co_await muster_.recall(needed, new_root)) {
     recovery.failure = fmt::format(

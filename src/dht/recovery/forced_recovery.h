@@ -19,6 +19,16 @@ class ForcedRecovery {
   void tick();
 
  private:
+  struct Diagnosis {
+    Muster::Findings findings;
+    std::vector<Config> stuck{};
+    // The copies that were found may not have all that those ranges saved.
+    bool may_lack_writes = false;
+  };
+
+  Task<Diagnosis> diagnose();
+  // See Muster::call.
+  Task<Diagnosis> examine(std::vector<Range> suspects);
   // Cuts `part` into ranges, each with the newest that is known of it. That has no members if nothing is.
   void divide(Range part, const Muster::Findings& findings, std::vector<Muster::Known>& ranges) const;
   Task<bool> is_stuck(Muster::Known range, const std::vector<PeerInfo>* present);

@@ -5,6 +5,7 @@
 
 #include "dht/common_wire.h"
 #include "dht/gather.h"
+#include "dht/placement/shape.h"
 
 namespace mosaic::dht {
 namespace {
@@ -19,7 +20,8 @@ static_assert(kTimeoutOnceHeard < Lineage::kInvitationsLast);
 constexpr Duration kInvitationsFresh = Lineage::kTimeToMeetKin - 2s;
 // Where every round is slow, a recovery must still be possible.
 constexpr int kMostInvitations = 4;
-constexpr size_t kAskedAtOnce = 512;
+// On a side with half of the peers, seven eighths of such a sample answer once in billions of tries.
+constexpr size_t kSampled = 64;
 // In a large network somebody has always just joined.
 constexpr int kMostPasses = 4;
 // It leaves room for millions of recoveries that each outbid the last.
@@ -72,6 +74,18 @@ bool overlaps_any(Range range, const std::vector<Range>& parts) {
   return part != parts.end() && part->overlaps(range);
 }
 
+// REQUIRES: the same, of both.
+std::vector<Range> common_parts(const std::vector<Range>& some, const std::vector<Range>& others) {
+  std::vector<Range> common;
+  for (const Range one : some) {
+    for (auto other = std::ranges::lower_bound(others, one.first, {}, &Range::last);
+         other != others.end() && other->overlaps(one); ++other) {
+      common.push_back(other->depth > one.depth ? *other : one);
+    }
+  }
+  return common;
+}
+
 template <typename Messages, typename Value>
 void add_from_wire(const Messages& messages, std::vector<Value>& values) {
   for (const auto& message : messages) {
@@ -110,9 +124,13 @@ struct Muster::Round {
   };
 
   bool hears_an_absent_peer(PeerId peer) {
-    return std::ranges::any_of(reports[peer].heard, [this](const PeerInfo& one) { return !present.contains(one.id); });
+    return std::ranges::any_of(reports[peer].heard, [this](const PeerInfo& one) {
+      return !present.contains(one.id) && (suspects.empty() || asked.contains(one.address));
+    });
   }
 
+  std::vector<Range> suspects;
+  std::vector<PeerInfo> sample;
   wire::Muster question;
   Duration timeout = kTimeout;
   std::set<Address> asked;
@@ -204,22 +222,34 @@ std::vector<transport::Contact> Muster::not_yet_asked(const Round& round) const 
       contacts.try_emplace(peer.address, peer.contact());
     }
   };
+  // It may have moved since.
+  const auto add_then_and_now = [&](const PeerInfo& peer) {
+    add(context_.directory.peer(peer.id).value_or(peer));
+    add(peer);
+  };
   const auto add_named = [&](const Config& config) {
-    std::ranges::for_each(config.members, add, &Member::peer);
+    std::ranges::for_each(config.members, add_then_and_now, &Member::peer);
     for (const DiskSet& set : config.history) {
-      std::ranges::for_each(set, add);
+      std::ranges::for_each(set, add_then_and_now);
     }
   };
   add(context_.self);
-  context_.directory.peers().rows().ascend({}, [&](const PeerRow& row) {
-    add(row.info);
-    return true;
-  });
-  std::ranges::for_each(replicas_.all() | std::views::values, add_named, &Replica::config);
-  std::ranges::for_each(round.known | std::views::values, add_named, &Known::config);
-  for (const Round::Report& report : round.reports | std::views::values) {
-    std::ranges::for_each(report.heard, add);
+  std::ranges::for_each(round.sample, add);
+  for (const Range range : round.suspects) {
+    std::ranges::for_each(context_.directory.route(range.first).value_or(Route{}).holders, add);
+    std::ranges::for_each(context_.directory.peers_near(range.first, kNeighbourhood), add);
   }
+  if (round.suspects.empty()) {
+    context_.directory.peers().rows().ascend({}, [&](const PeerRow& row) {
+      add(row.info);
+      return true;
+    });
+    std::ranges::for_each(replicas_.all() | std::views::values, add_named, &Replica::config);
+    for (const Round::Report& report : round.reports | std::views::values) {
+      std::ranges::for_each(report.heard, add);
+    }
+  }
+  std::ranges::for_each(round.known | std::views::values, add_named, &Known::config);
   std::vector<transport::Contact> found;
   std::ranges::copy(contacts | std::views::values, std::back_inserter(found));
   return found;
@@ -291,6 +321,12 @@ Task<Muster::Findings> Muster::ask_for_unserved(Round* round) {
     served.insert(report.served.begin(), report.served.end());
   }
   add_unserved(Range{}, served, findings.unserved);
+  if (!round->suspects.empty()) {
+    findings.unserved = common_parts(round->suspects, findings.unserved);
+    const size_t answered =
+        std::ranges::count_if(round->sample, [&](const PeerInfo& peer) { return round->present.contains(peer.id); });
+    findings.reaches_most = answered >= kSampled * 7 / 8;
+  }
   if (findings.unserved.empty()) {
     co_return findings;
   }
@@ -325,8 +361,12 @@ Task<Muster::Findings> Muster::ask_for_unserved(Round* round) {
 }
 
 // A peer that has just started knows only the peers of its last run, and hears of the others meanwhile.
-Task<Muster::Findings> Muster::call() {
+Task<Muster::Findings> Muster::call(std::vector<Range> suspects) {
   Round round;
+  round.suspects = std::move(suspects);
+  if (!round.suspects.empty()) {
+    round.sample = context_.directory.random_peers(kSampled);
+  }
   Findings findings;
   for (int pass = 0; pass < kMostPasses && !findings.silent; ++pass) {
     std::vector<transport::Contact> contacts = not_yet_asked(round);

@@ -14,11 +14,12 @@ namespace mosaic::dht {
 inline constexpr double kShareForANewRoot = 0.5;
 inline double share_of_ring(Range range) { return std::exp2(-range.depth); }
 
-// Asks every peer that can be reached what it serves, since only that shows which ranges are stuck. All further
-// questions of a forced recovery go to those ranges' peers alone: of thousands, one is always falling silent.
-// Also answers such questions.
+// Asks peers what they serve, which shows the ranges that are stuck. All further questions of a forced recovery go to
+// those ranges' peers alone: of thousands, one is always falling silent. Also answers such questions.
 class Muster {
  public:
+  static constexpr size_t kAskedAtOnce = 512;
+
   struct Known {
     Config config;
     // See Replica::outdated.
@@ -39,6 +40,8 @@ class Muster {
     std::vector<Unreached> unreached;
     // One of `concerned` that answered only at first. Nothing else is then complete.
     std::optional<Address> silent;
+    // After a call for suspects: nearly all of a random sample of the other peers answered too.
+    bool reaches_most = false;
     // Higher than any that a recovery has given or offered to them.
     uint64_t root = 0;
     // The parts of the ring of which none of them is the first holder, with a lease that proves a quorum.
@@ -57,7 +60,9 @@ class Muster {
 
   Muster(Context& context, Replicas& replicas);
 
-  Task<Findings> call();
+  // With no `suspects`, it calls every peer. Otherwise it looks only into those ranges, and calls their members and
+  // neighbours. REQUIRES: they are disjoint, and in order.
+  Task<Findings> call(std::vector<Range> suspects);
   // Calls the peers again, and returns one that stays silent. All others have the `invitation` on their disks, or that
   // root itself if this peer has taken it. Zero is no invitation.
   Task<std::optional<Address>> recall(std::vector<PeerInfo> peers, uint64_t invitation);

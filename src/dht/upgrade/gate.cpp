@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "dht/config.h"
+#include "dht/directory/route_walk.h"
 
 namespace mosaic::dht {
 namespace {
@@ -14,8 +15,6 @@ constexpr Duration kLookInterval = 1min;
 constexpr Duration kWarningInterval = 10min;
 constexpr Duration kHandoverTime = 1h;
 constexpr Duration kPoll = 10ms;
-// About a millisecond's work.
-constexpr size_t kRoutesAtOnce = 1024;
 
 size_t percent_of(size_t count, size_t percent) { return ((count * percent) + 99) / 100; }
 
@@ -92,20 +91,13 @@ Task<std::optional<Range>> Gate::find_short_range(Level level) const {
     return row != nullptr && row->alive() && row->level >= level;
   };
   std::optional<Range> found;
-  for (RingOrder from{};;) {
-    size_t seen = 0;
-    const bool is_done = directory_.routes().rows().ascend(from, [&](const RouteRow& row) {
-      from = row.order();
-      if (std::cmp_less(std::ranges::count_if(directory_.routes().holders(row), is_ready), kMinCopies)) {
-        found = row.range();
-      }
-      return !found && ++seen < kRoutesAtOnce;
-    });
-    if (is_done || found) {
-      co_return found;
+  co_await walk_routes(runtime_.clock, directory_.routes(), [&](const RouteRow& row) {
+    if (std::cmp_less(std::ranges::count_if(directory_.routes().holders(row), is_ready), kMinCopies)) {
+      found = row.range();
     }
-    co_await Sleep(runtime_.clock, kPoll);
-  }
+    return !found;
+  });
+  co_return found;
 }
 
 Task<std::optional<std::string>> Gate::open_now(Time deadline) {

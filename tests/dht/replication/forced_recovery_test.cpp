@@ -72,6 +72,72 @@ TEST(ForcedRecovery, NeedsOnlyOneAnswerFromPeersWithoutAPartInTheStuckRanges) {
   EXPECT_TRUE(network.put(bystander, kKey, "again"));
 }
 
+class AmongHundreds : public ::testing::Test {
+ protected:
+  static constexpr size_t kPeers = 560;
+
+  AmongHundreds() {
+    for (const RangeStatus& shared : holders[0]->dht().status().ranges) {
+      EXPECT_TRUE(network.put(*holders[0], shared.range.first, "kept"));
+    }
+    for (TestPeer* peer : network.live()) {
+      const auto witnesses_it = [](const RangeStatus& one) {
+        return one.range.contains(kKey) && one.role == "witness";
+      };
+      if (std::ranges::any_of(peer->dht().status().ranges, witnesses_it)) {
+        witnesses.push_back(peer);
+      } else if (std::ranges::count(holders, peer) == 0) {
+        stranger = peer;
+      }
+    }
+  }
+
+  // Returns how many datagrams its musters took.
+  uint64_t recover() {
+    const Recovery recovery = network.world.run(stranger->dht().force_recovery());
+    EXPECT_EQ(recovery.failure, std::nullopt);
+    EXPECT_TRUE(std::ranges::any_of(recovery.rebuilt, [](Range range) { return range.contains(kKey); }));
+    const uint64_t datagrams = stranger->running->rpc.counters().datagrams_by_method.at(method::kMuster.id);
+    RecordProperty("datagrams", std::to_string(datagrams));
+    return datagrams;
+  }
+
+  TestNetwork network{kPeers, 20};
+  const std::vector<TestPeer*> holders = network.holders(kKey);
+  std::vector<TestPeer*> witnesses;
+  TestPeer* stranger = nullptr;
+};
+
+TEST_F(AmongHundreds, ARecoveryCallsFewIfACopyIsLeft) {
+  holders[0]->kill();
+  std::ranges::for_each(witnesses, &TestPeer::kill);
+  network.world.run_for(20s);
+  EXPECT_LT(recover(), kPeers / 2);
+  network.settle(120s);
+  network.expect_nothing_lost();
+  EXPECT_TRUE(network.put(*stranger, kKey, "again"));
+}
+
+TEST_F(AmongHundreds, ARecoveryCallsAllBeforeItGivesUpData) {
+  std::ranges::for_each(holders, &TestPeer::kill);
+  network.world.run_for(20s);
+  EXPECT_GT(recover(), kPeers);
+}
+
+TEST_F(AmongHundreds, ARecoveryOnTheSmallSideOfAPartitionDrawsANewRoot) {
+  holders[0]->kill();
+  std::ranges::for_each(witnesses, &TestPeer::kill);
+  network.world.run_for(20s);
+  std::array<std::vector<Address>, 2> sides;
+  for (TestPeer* peer : network.live()) {
+    sides.at(peer == stranger || peer == holders[1] ? 1 : 0).push_back(peer->host.address());
+  }
+  network.world.fabric().partition(sides[0], sides[1]);
+  network.world.run_for(5s);
+  recover();
+  EXPECT_NE(stranger->dht().lineage().root(), holders[2]->dht().lineage().root());
+}
+
 TEST(ForcedRecovery, ReadsTheDiskOfAHolderThatWasDismissedAndHasComeBack) {
   TestNetwork network(7);
   const std::vector<TestPeer*> holders = network.holders(kKey);
