@@ -163,7 +163,9 @@ Task<WordsReport> Census::report(size_t count, Time deadline) {
   count = std::min(count, kMaxListed);
   wire::ListWords question;
   question.set_count(count);
-  const std::vector<dht::PeerInfo> peers = dht_.directory().peers_near(dht::Key{}, kMaxPeersAsked);
+  // From a fixed key, the same few peers of a large network would answer for everybody's reports.
+  const std::vector<dht::PeerInfo> peers =
+      dht_.directory().peers_near(dht::Key{static_cast<uint64_t>(dht_.self().id)}, kMaxPeersAsked);
   WordsReport report;
   std::map<Word, WordReport> seen;
   while (report.peers_asked < peers.size() && clock_.now() < deadline) {
