@@ -121,6 +121,8 @@ bool Balancer::awaits_sleeper(const Config& config) const {
 void Balancer::watch() {
   const wire::Load& own = loads_.own();
   const bool balances = context_.options.balance;
+  // In an outage the absent seem idle and their teams busy, and moves would have to be undone when they return.
+  const bool moves = balances && !context_.directory.peers().has_mass_outage();
   const bool has_newcomer = loads_.hears_of_peer_below(std::lerp(kNewcomerAmongFew, kNewcomerAmongMany, scale()));
   Share most;
   double loosest = 1;
@@ -149,9 +151,9 @@ void Balancer::watch() {
     trouble = !goes_on ? Trouble{} : trouble.look_at == Time::max() ? Trouble{due} : trouble;
   };
   const double busy_data = has_newcomer ? 1 : kBusy.data;
-  note(data_, balances ? most.data > busy_data && !data_shifts : has_full_holder, kDataPatience);
-  note(reads_, balances && (most.reads > kBusy.reads || has_misfit) && !reads_fall, kReadPatience);
-  note(strays_, balances && scale() * (1 - loosest) > kLoosestTie, kStrayPatience);
+  note(data_, moves ? most.data > busy_data && !data_shifts : has_full_holder, kDataPatience);
+  note(reads_, ((moves && most.reads > kBusy.reads) || (balances && has_misfit)) && !reads_fall, kReadPatience);
+  note(strays_, moves && scale() * (1 - loosest) > kLoosestTie, kStrayPatience);
 }
 
 void Balancer::tick() {
