@@ -22,6 +22,17 @@ void pack_fact(std::string& out, TopicId topic, std::string_view fact) {
   out.append(fact);
 }
 
+std::string_view take_facts(std::string_view& packed, size_t count) {
+  ByteReader reader(packed);
+  for (; count > 0 && !reader.done(); --count) {
+    reader.read<TopicId>();
+    reader.take(reader.read<uint16_t>());
+  }
+  const std::string_view front = packed.substr(0, packed.size() - reader.rest().size());
+  packed.remove_prefix(front.size());
+  return front;
+}
+
 uint32_t short_hash(std::string_view fact) { return static_cast<uint32_t>(hash64(fact)); }
 
 void FactStore::added(TopicId id, Key place, std::string_view fact) {

@@ -17,6 +17,8 @@ inline constexpr uint8_t kSliceDepth = 10;
 inline constexpr size_t kSlices = size_t{1} << kSliceDepth;
 
 void pack_fact(std::string& out, TopicId topic, std::string_view fact);
+// Removes up to that many packed facts from the front, and returns them.
+std::string_view take_facts(std::string_view& packed, size_t count);
 
 inline uint32_t source_tag(transport::Incarnation run) {
   return static_cast<uint32_t>(static_cast<uint64_t>(run) >> 33) | 1;

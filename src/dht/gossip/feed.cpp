@@ -6,8 +6,10 @@
 namespace mosaic::dht {
 namespace {
 
-// Either takes the receiver about a millisecond.
+// Either takes the receiver under a millisecond.
 constexpr size_t kFactsInAMessage = 512;
+// In a large table, a change takes as long as this many additions to one that is being filled.
+constexpr size_t kCostOfAChange = 4;
 constexpr size_t kBytesInAMessage = size_t{48} * 1024;
 // Enough for the routes of a lost machine to pass at once.
 constexpr Duration kSavings = 10s;
@@ -77,7 +79,7 @@ bool Feed::tell(FactStore& facts, Time now, Duration urgent_savings, wire::News&
           pack_fact(out, static_cast<TopicId>(topic), fact);
         }
       });
-      room = out.size() < kBytesInAMessage ? room - 1 : 0;
+      room = out.size() < kBytesInAMessage ? room - std::min(room, is_charged ? kCostOfAChange : 1) : 0;
       budgets_.at(topic).spend(is_charged ? out.size() - before : 0, share,
                                now - (shelf.topic->is_urgent() ? urgent_savings : kSavings));
     }

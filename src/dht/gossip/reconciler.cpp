@@ -23,6 +23,7 @@ constexpr size_t kMaxFetchedBytes = transport::kMaxMessageBytes - (2 * kMaxFactB
 // These keep a pull to a few hundredths of a core.
 constexpr Duration kRestForEachHash = 10us;
 constexpr Duration kRestForEachFact = 30us;
+constexpr size_t kFactsBetweenRests = 256;
 constexpr Duration kLongestSavings = 5min;
 
 Range places_of(uint32_t slice) { return {Key{uint64_t{slice} << (64 - kSliceDepth)}, kSliceDepth}; }
@@ -82,10 +83,16 @@ Task<bool> Reconciler::pull_topic(transport::Contact source, uint32_t topic, uin
     if (!reply || reply->slices_done() == 0) {
       co_return false;
     }
-    const size_t before = shelf.count;
-    const size_t merged = facts_.merge(reply->facts(), source.incarnation);
-    gained += std::max(shelf.count, before) - before;
-    shelf.in_bulk |= gained > std::max(kBulkFacts, shelf.count / 2);
+    size_t merged = 0;
+    for (std::string_view facts = reply->facts(); !facts.empty();) {
+      if (merged > 0 && allowance != 0) {
+        co_await Sleep(clock_, kRestForEachFact * merged);
+      }
+      const size_t before = shelf.count;
+      merged = facts_.merge(take_facts(facts, kFactsBetweenRests), source.incarnation);
+      gained += std::max(shelf.count, before) - before;
+      shelf.in_bulk |= gained > std::max(kBulkFacts, shelf.count / 2);
+    }
     next += reply->slices_done();
     count = std::min(kMaxSlicesPerFetch, size_t{2} * reply->slices_done());
     if (allowance != 0) {
