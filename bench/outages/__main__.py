@@ -10,7 +10,7 @@ from isolation import enter_own_network
 from local_network import running_network
 
 from .copies import doze, lose_the_last_copy
-from .places import cut_off_a_tenth, lose_region, night
+from .places import cut_off_a_tenth, lose_quorums, lose_region, night
 from .sequences import die_in_a_row, fall_below_teams, restart_in_waves, restart_the_last_two
 from .stage import Stage
 
@@ -18,6 +18,7 @@ SCENARIOS: dict[str, Callable[[Stage], None]] = {
     "region": lose_region,
     "night": night,
     "tenth": cut_off_a_tenth,
+    "quorums": lose_quorums,
     "row": die_in_a_row,
     "waves": restart_in_waves,
     "last-two": restart_the_last_two,

@@ -1,4 +1,7 @@
 // Failures that take whole places at once.
+#include <ranges>
+
+#include "dht/consensus/lineage.h"
 #include "tests/simulator/outages/three_regions.h"
 
 namespace mosaic::simulator {
@@ -75,6 +78,45 @@ TEST(ARegion, IsLostForGoodAndSearchesStayCompleteThroughTheRepairs) {
   network.finish();
   EXPECT_GE(network.service(kSearch, from, end).share_served(), 0.999);
   EXPECT_GE(network.service(kPublish, from, end).share_served(), 0.999);
+}
+
+TEST(VotersOfKeyZero, RestartTogetherAndTheirMarkCostsNoRequest) {
+  ThreeRegions network(150, 30, 1);
+  const auto marks_at = [](Peer* peer) { return peer->node->dht().lineage().length(); };
+  std::multimap<std::string, Peer*, std::greater<>> witnesses_first;
+  for (Peer* peer : network.cluster.running()) {
+    for (const dht::RangeStatus& range : peer->node->dht().status().ranges) {
+      if (range.range.contains(dht::Lineage::kAnchor)) {
+        witnesses_first.emplace(range.role, peer);
+      }
+    }
+  }
+  const Time from = network.world.now();
+  for (Peer* peer : witnesses_first | std::views::values | std::views::take(4)) {
+    network.struck.insert(peer->number);
+    network.cluster.crash(*peer);
+    network.cluster.start(*peer);
+  }
+  const auto await_mark = [&](auto quantifier) {
+    const Time began = network.world.now();
+    while (!quantifier(network.cluster.running(), marks_at) && network.world.now() < began + 20s) {
+      network.world.run_for(10ms);
+    }
+    return (network.world.now() - began) / 1ms;
+  };
+  ASSERT_LT(await_mark(std::ranges::any_of), 20'000);
+  const Time marked_at = network.world.now();
+  const int64_t spread_ms = await_mark(std::ranges::all_of);
+  network.world.run_for(3s);
+  const Time end = network.world.now();
+  network.finish();
+  RecordProperty("spread_ms", std::to_string(spread_ms));
+  RecordProperty("slowest_ms", std::to_string(network.service(kSearch, marked_at, end).times.back() / 1ms));
+  RecordProperty("slowest_before_ms",
+                 std::to_string(network.service(kSearch, from - 10s, from - 2s).times.back() / 1ms));
+  EXPECT_LT(spread_ms, 5000);
+  EXPECT_EQ(network.service(kSearch, marked_at, end).share_served(), 1);
+  EXPECT_EQ(network.service(kPublish, from, end).share_served(), 1);
 }
 
 TEST(LostQuorums, MakeSearchesPartialWithoutAWait) {
