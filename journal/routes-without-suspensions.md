@@ -40,6 +40,13 @@ Readers did not heed `slow` in the first row. No search was incomplete in any.
 That was too late to tell a mass outage, so 19 ranges were copied for nothing. The first remedy reported a stuttering peer every 5 s, and raised the datagrams of `stutter_90` from 1.06 to 1.20 times calm.
 A peer that has declared itself slow is now spared, which leaves 1.14. The rest was not traced.
 
+**The balancer made news too.** The test later saw 16 changes. Its log showed ranges being handed to other teams during the cut and just after it, since the absent seemed idle and their teams busy.
+Nothing now moves for balance during a mass outage. Hot ranges still gain holders, and full peers are still relieved.
+Words do not split in an outage either, and that used to last 90 s however soon the peers were back. Among 3,000 peers whose hot words kept moving, the busiest had 4.6 times the mean's lookups over that time, which we put down to this.
+So an outage now ends 20 s after the peers return.
+
+On 120 real peers (`bench/outages tenth`, one run), all 905 searches and 128 publishes from the cut on succeeded. Search p99 was 19 ms before, 18 during the cut, and 21 in the 15 s after it.
+
 ## A lost machine is not one fact
 
 That was the plan, and it was not built.

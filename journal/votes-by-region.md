@@ -44,6 +44,16 @@ One run each of `bench/outages`, on three cores of a shared machine, with every 
 | saved publishes in that time | 0 of 157 | 152 of 152 |
 | healthy | never | within 90 s |
 
+Later runs, on four cores:
+
+| | complete searches | saved publishes |
+| --- | --- | --- |
+| `region --peers 150`, with the data in memory: the 90 s after the loss | 1,362 of 1,362 | 186 of 186 |
+| the same on a disk that other work was stalling | **59 of 1,323** | **0 of 168** |
+| `night`: 40 of 120 peers go off at once, and return after 90 s | 1,778 of 1,778 | 248 of 248 |
+
+The second run had saved only 65 of 153 publishes before the loss, and was not healthy 3 minutes after it. Its logs were not kept. Our guess is that the stalls had unseated voters, and the region went before they were made up.
+
 ## What is left
 
 - A peer is part-time only by its option or its sleep. One that is shut down each night has no record that shows it.

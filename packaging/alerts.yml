@@ -12,7 +12,6 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "Searches or publishes fail at {{ $labels.instance }}. Run mosaic status there."}
-      # Among thousands of peers some are always slow or under repair. Leave this one out there.
       - alert: MosaicDegraded
         expr: max(mosaic_health{state="degraded"}) == 1
         for: 15m

@@ -12,6 +12,7 @@
 #include <random>
 
 #include "app/peer/commands.h"
+#include "dht/directory/copy_counter.h"
 #include "index/vocabulary/vocabulary_file.h"
 #include "tests/dht/routing/routing_network.h"
 #include "tools/load/copy_set_file.h"
@@ -99,6 +100,7 @@ class FullTables {
   dht::testing::RoutingNetwork network_{1};
   transport::Sessions sessions_;
   transport::Routes routes_;
+  dht::CopyCounter copies_{network_[0].directory};
 };
 
 }  // namespace

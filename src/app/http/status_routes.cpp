@@ -44,10 +44,12 @@ transport::Traffic total(const std::array<transport::Traffic, transport::kPriori
   return sum;
 }
 
-Json first_addresses_of(std::vector<dht::PeerInfo> peers) {
-  constexpr size_t kMostListed = 100;
-  peers.resize(std::min(peers.size(), kMostListed));
-  return addresses_of(peers);
+Json first_addresses_of(const dht::SomePeers& peers) {
+  Json addresses = Json::array();
+  for (const Address address : peers.first) {
+    addresses.push_back(address.text());
+  }
+  return addresses;
 }
 
 Json describe(const Health& health) {
@@ -123,9 +125,9 @@ void add_health_metrics(Metrics& metrics, const Health& health) {
   }
   metrics.add("mosaic_fewest_copies", "Live copies of the range that has the fewest.", *health.copies);
   metrics.add("mosaic_ranges_short_of_copies", "In the whole network.", health.ranges_short_of_copies);
-  metrics.add("mosaic_peers_slow", "Peers that writes no longer wait for, or that hold them up.", health.slow.size());
-  metrics.add("mosaic_peers_full", "Peers that are full or cannot write.", health.full.size());
-  metrics.add("mosaic_peers_gone", "Lost peers whose copies are still lacking.", health.gone.size());
+  metrics.add("mosaic_peers_slow", "Peers that writes no longer wait for, or that hold them up.", health.slow.count);
+  metrics.add("mosaic_peers_full", "Peers that are full or cannot write.", health.full.count);
+  metrics.add("mosaic_peers_gone", "Lost peers whose copies are still lacking.", health.gone.count);
 }
 
 void add_request_metrics(Metrics& metrics, const RequestTimes& requests) {

@@ -14,6 +14,7 @@ namespace mosaic::app {
 
 namespace {
 
+using dht::SomePeers;
 using State = Health::State;
 
 constexpr Duration kLookInterval = 1s;
@@ -32,38 +33,47 @@ constexpr Duration kUsualRepair = 30s;
 // A change of state is logged at once, and other news at most this often.
 constexpr Duration kLogInterval = 10s;
 constexpr size_t kMostPeersNamed = 5;
+// From this many peers on some are always slow or under repair, and one in so many is no cause for alarm.
+constexpr size_t kLeastPeersForShares = 1000;
+constexpr size_t kSoundForEachTroubled = 200;
+// A publish needs about 300 ranges, so with one in so many stuck, a tenth of the publishes fail.
+constexpr size_t kSoundForEachStuck = 3000;
 
 // Such as "The peers at A and B are", for `one` "is" and `many` "are".
-std::string the_peers(const std::vector<dht::PeerInfo>& peers, std::string_view one, std::string_view many) {
+std::string the_peers(const SomePeers& peers, std::string_view one, std::string_view many) {
   std::vector<std::string> names;
-  for (size_t i = 0; i < std::min(peers.size(), kMostPeersNamed); ++i) {
-    names.push_back(peers[i].address.text());
+  for (size_t i = 0; i < std::min(peers.count, kMostPeersNamed); ++i) {
+    names.push_back(peers.first[i].text());
   }
-  if (peers.size() > names.size()) {
-    names.push_back(fmt::format("{} more", peers.size() - names.size()));
+  if (peers.count > names.size()) {
+    names.push_back(fmt::format("{} more", peers.count - names.size()));
   }
   return names.size() == 1 ? fmt::format("The peer at {} {}", names[0], one)
                            : fmt::format("The peers at {} and {} {}", fmt::join(names.begin(), names.end() - 1, ", "),
                                          names.back(), many);
 }
 
-std::string_view it_or_them(const std::vector<dht::PeerInfo>& peers) { return peers.size() == 1 ? "it" : "them"; }
+std::string_view it_or_them(const SomePeers& peers) { return peers.count == 1 ? "it" : "them"; }
 
 std::string ranges_have(size_t number, const dht::CopyCounter::Count& count) {
   return fmt::format("{} of {} ranges {}", number, count.ranges, number == 1 ? "has" : "have");
 }
 
-std::vector<dht::PeerInfo> by_address(std::vector<dht::PeerInfo> peers) {
-  std::ranges::sort(peers, {}, &dht::PeerInfo::address);
-  return peers;
+// `some` and `all` count either ranges or peers.
+State state_with_troubled(size_t some, size_t all, size_t peers) {
+  return peers >= kLeastPeersForShares && some * kSoundForEachTroubled <= all ? State::healthy : State::degraded;
 }
 
-std::vector<dht::PeerInfo> owing_records(const dht::Directory& directory) {
+State state_with_stuck(size_t some, size_t all) {
+  return some * kSoundForEachStuck <= all ? State::degraded : State::unavailable;
+}
+
+SomePeers owing_records(const dht::Directory& directory) {
   std::vector<dht::PeerInfo> owing;
   for (const dht::PeerId id : directory.peers().owing_records()) {
     owing.push_back(directory.peer(id).value());
   }
-  return by_address(std::move(owing));
+  return SomePeers::of(owing);
 }
 
 std::vector<dht::PeerInfo> silent_peers(const dht::Status& status) {
@@ -78,21 +88,22 @@ std::vector<dht::PeerInfo> silent_peers(const dht::Status& status) {
 }
 
 // New peers cannot stand in for lost ones without a quorum to admit them.
-void name_peers(Health& health, bool may_lack_quorum) {
+void name_peers(Health& health, size_t peers, bool may_lack_quorum) {
   if (!health.gone.empty()) {
     health.add(
-        State::degraded,
+        state_with_troubled(health.gone.count, peers, peers),
         fmt::format("{} gone. Start {} again{}.", the_peers(health.gone, "is", "are"), it_or_them(health.gone),
                     may_lack_quorum ? ". If that is impossible, see \"When a range has lost its quorum\" in the manual"
                                     : ", or add peers instead"));
   }
   if (!health.full.empty()) {
-    health.add(State::degraded, fmt::format("{} full or cannot write. Free disk space there, raise --max-disk, or add "
-                                            "peers. If the disk has room, check it for errors.",
-                                            the_peers(health.full, "is", "are")));
+    health.add(state_with_troubled(health.full.count, peers, peers),
+               fmt::format("{} full or cannot write. Free disk space there, raise --max-disk, or add "
+                           "peers. If the disk has room, check it for errors.",
+                           the_peers(health.full, "is", "are")));
   }
   if (!health.slow.empty()) {
-    health.add(State::degraded,
+    health.add(state_with_troubled(health.slow.count, peers, peers),
                fmt::format("{} slow. Check the line, disk and processor there, or take {} out with `mosaic leave`.",
                            the_peers(health.slow, "is", "are"), it_or_them(health.slow)));
   }
@@ -109,7 +120,7 @@ HealthWatch::HealthWatch(Runtime& runtime, search::Node& node, dht::Options opti
     : runtime_(runtime),
       node_(node),
       options_(std::move(options)),
-      counter_(node.dht().directory().peers(), node.dht().directory().routes()),
+      counter_(node.dht().directory()),
       whole_at_(runtime.clock.now()) {
   tasks_.spawn(keep_watching());
 }
@@ -131,11 +142,7 @@ std::optional<std::string> HealthWatch::why_not_ready(const dht::Status& status)
 
 Health HealthWatch::assess() {
   const dht::Status status = node_.dht().status();
-  counter_.set_makeup(status.makeup);
-  return judge(status, counter_.count_now(silent_peers(status)));
-}
-
-Health HealthWatch::judge(const dht::Status& status, const dht::CopyCounter::Count& count) {
+  const dht::CopyCounter::Count count = counter_.count(silent_peers(status), status.makeup);
   Health health;
   const bool is_cut_off = node_.dht().gossip().unanswered_for() > kCutOffAfter;
   if (std::optional<std::string> refusal = node_.dht().lineage().why_refused();
@@ -180,7 +187,7 @@ Health HealthWatch::judge(const dht::Status& status, const dht::CopyCounter::Cou
     health.add(State::degraded,
                "This peer is handing in what it held in another past. Keep it running: until then, answers can be "
                "partial or busy.");
-  } else if (const std::vector<dht::PeerInfo> owing = owing_records(node_.dht().directory()); !owing.empty()) {
+  } else if (const SomePeers owing = owing_records(node_.dht().directory()); !owing.empty()) {
     health.add(State::degraded, fmt::format("{} a hand-in of records from another past. Searches are partial until it "
                                             "ends. If this lasts, look at the log there.",
                                             the_peers(owing, "reports", "report")));
@@ -195,45 +202,51 @@ Health HealthWatch::judge(const dht::Status& status, const dht::CopyCounter::Cou
   return health;
 }
 
-std::vector<dht::PeerInfo> HealthWatch::gone_that_matter(const dht::CopyCounter::Count& count) {
+SomePeers HealthWatch::gone_that_matter(const dht::CopyCounter::Count& count) {
+  // Some range is then always short, which says nothing of a peer that no route names.
+  if (node_.dht().directory().peer_count() >= kLeastPeersForShares) {
+    return count.missed;
+  }
   const Time now = runtime_.clock.now();
   if (count.short_ranges == 0) {
     whole_at_ = now;
   }
-  const bool has_replacements = node_.dht().directory().peer_count() >= dht::kHolders + count.full.size();
+  const bool has_replacements = node_.dht().directory().peer_count() >= dht::kHolders + count.full.count;
   const Duration lately =
       std::min(now - whole_at_ + kGoneBeforeShort, count.are_short_of_slow_peers ? kUsualRepair : kLongestRepair);
   std::vector<dht::PeerInfo> gone;
-  for (const dht::CopyCounter::Lost& lost : count.lost) {
+  for (const dht::CopyCounter::Lost& lost : counter_.lost()) {
     if (lost.is_missed || !count.stalled.empty() ||
         (count.short_ranges > 0 &&
          (node_.dht().directory().peers().gone_for(lost.row) < lately || !has_replacements))) {
       gone.push_back(lost.row.info);
     }
   }
-  return gone;
+  return SomePeers::of(gone);
 }
 
 void HealthWatch::judge_copies(Health& health, const dht::CopyCounter::Count& count, const dht::Status& status) {
   health.copies = count.fewest_copies;
   health.ranges_short_of_copies = count.short_ranges;
-  health.slow = by_address(count.slow);
-  health.full = by_address(count.full);
-  health.gone = by_address(gone_that_matter(count));
+  health.slow = count.slow;
+  health.full = count.full;
+  health.gone = gone_that_matter(count);
 
-  std::vector<dht::PeerInfo> stalled = by_address(count.stalled);
-  if (stalled.empty() && status.stalled) {
-    stalled.push_back(node_.dht().self());
-  }
+  const size_t peers = node_.dht().directory().peer_count();
+  const SomePeers stalled =
+      count.stalled.empty() && status.stalled ? SomePeers::of({node_.dht().self()}) : count.stalled;
+  const State if_stuck = std::max(state_with_stuck(count.broken_ranges + count.full_ranges, count.ranges),
+                                  state_with_stuck(stalled.count, peers));
+  const std::string_view effect = if_stuck == State::unavailable ? "publishes fail" : "a few publishes fail";
   const bool is_down_to_one_machine =
       status.makeup && status.makeup->lacks_second_machine && node_.dht().directory().peers().machine_count() == 1;
   if (count.broken_ranges > 0) {
-    health.add(State::unavailable, fmt::format("{} fewer than {} live copies, so publishes fail, and searches may too. "
-                                               "Bring the missing peers back, or check the connection to them.",
-                                               ranges_have(count.broken_ranges, count), dht::kMinCopies));
+    health.add(if_stuck, fmt::format("{} fewer than {} live copies, so {}, and searches may too. Bring the missing "
+                                     "peers back, or check the connection to them.",
+                                     ranges_have(count.broken_ranges, count), dht::kMinCopies, effect));
   } else if (count.full_ranges > 0) {
-    health.add(State::unavailable, fmt::format("{} fewer than {} holders with room, so publishes fail. Make room.",
-                                               ranges_have(count.full_ranges, count), dht::kMinCopies));
+    health.add(if_stuck, fmt::format("{} fewer than {} holders with room, so {}. Make room.",
+                                     ranges_have(count.full_ranges, count), dht::kMinCopies, effect));
   } else if (is_down_to_one_machine) {
     health.add(
         State::unavailable,
@@ -241,13 +254,11 @@ void HealthWatch::judge_copies(Health& health, const dht::CopyCounter::Count& co
         "back, check the connection to it, or add one. To go on with all copies on this machine, restart its "
         "peers one by one with --allow-one-machine until this message goes.");
   } else if (!stalled.empty() && count.confined_ranges > 0) {
-    health.add(State::unavailable, "Some ranges cannot get a copy on a second machine, so publishes fail.");
+    health.add(if_stuck, fmt::format("Some ranges cannot get a copy on a second machine, so {}.", effect));
   } else if (!stalled.empty()) {
-    health.add(
-        State::unavailable,
-        fmt::format("{} too few others, so publishes fail, and searches may too. Bring the missing peers back, or "
-                    "check the connection to them.",
-                    the_peers(stalled, "reaches", "reach")));
+    health.add(if_stuck, fmt::format("{} too few others, so {}, and searches may too. Bring the missing peers back, or "
+                                     "check the connection to them.",
+                                     the_peers(stalled, "reaches", "reach"), effect));
   }
   if (count.confined_ranges > 0 && !is_down_to_one_machine) {
     health.add(State::degraded,
@@ -256,22 +267,22 @@ void HealthWatch::judge_copies(Health& health, const dht::CopyCounter::Count& co
                            ranges_have(count.confined_ranges, count)));
   }
   const bool is_stuck = count.broken_ranges > 0 || (!stalled.empty() && !is_down_to_one_machine);
-  name_peers(health, is_stuck && !node_.rpc().version_mismatch());
-  if (const std::vector<dht::PeerInfo> hidden = by_address(count.unreachable); !hidden.empty()) {
-    health.add(State::degraded, fmt::format("{} out of strangers' reach, so newcomers cannot use the copies there. "
-                                            "`mosaic status` there says what to do.",
-                                            the_peers(hidden, "is", "are")));
+  name_peers(health, peers, is_stuck && !node_.rpc().version_mismatch());
+  if (!count.unreachable.empty()) {
+    health.add(state_with_troubled(count.unreachable.count, peers, peers),
+               fmt::format("{} out of strangers' reach, so newcomers cannot use the copies there. "
+                           "`mosaic status` there says what to do.",
+                           the_peers(count.unreachable, "is", "are")));
   }
-  if (const std::vector<dht::PeerInfo> unreached = by_address(status.behind_broken_paths); !unreached.empty()) {
+  if (const SomePeers unreached = SomePeers::of(status.behind_broken_paths); !unreached.empty()) {
     health.add(State::degraded, fmt::format("{} answering others, but not this peer. Check the connection to {}.",
                                             the_peers(unreached, "is", "are"), it_or_them(unreached)));
   }
   if (count.short_ranges > 0 && health.state != State::unavailable) {
-    const size_t peers = node_.dht().directory().peer_count();
     health.add(
-        State::degraded,
+        state_with_troubled(count.short_ranges, count.ranges, peers),
         fmt::format("{} fewer than {} live copies. {}", ranges_have(count.short_ranges, count), count.wanted_copies,
-                    peers < count.wanted_copies + count.full.size()
+                    peers < count.wanted_copies + count.full.count
                         ? "No other peer can take a copy, so add one."
                         : "Stop no peer while the network repairs them. If this lasts, add peers with room."));
   }
@@ -324,9 +335,7 @@ Task<> HealthWatch::keep_watching() {
     if (!is_small && look % kLooksForEachCountWhenLarge != 0) {
       continue;
     }
-    const dht::Status status = node_.dht().status();
-    counter_.set_makeup(status.makeup);
-    Health health = judge(status, counter_.look(silent_peers(status)));
+    Health health = assess();
     const Time now = runtime_.clock.now();
     if (logged && health.state == logged->state &&
         (health.reasons == logged->reasons || now - logged_at < (is_small ? kLogInterval : kLongestRepair))) {

@@ -26,10 +26,10 @@ struct Health {
   // The live copies of the range that has the fewest. Nothing if this peer cannot tell.
   std::optional<size_t> copies;
   size_t ranges_short_of_copies = 0;
-  std::vector<dht::PeerInfo> slow;
-  std::vector<dht::PeerInfo> full;
+  dht::SomePeers slow;
+  dht::SomePeers full;
   // Only those whose copies are still lacking.
-  std::vector<dht::PeerInfo> gone;
+  dht::SomePeers gone;
 };
 
 // Judges from what the peer knows anyway, and logs each change.
@@ -53,10 +53,9 @@ class HealthWatch {
     uint64_t busy = 0;
   };
 
-  Health judge(const dht::Status& status, const dht::CopyCounter::Count& count);
   Task<> keep_watching();
   Answers recent_answers(Request request) const;
-  std::vector<dht::PeerInfo> gone_that_matter(const dht::CopyCounter::Count& count);
+  dht::SomePeers gone_that_matter(const dht::CopyCounter::Count& count);
   void judge_copies(Health& health, const dht::CopyCounter::Count& count, const dht::Status& status);
   void judge_answers(Health& health) const;
 

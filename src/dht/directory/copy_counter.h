@@ -1,19 +1,33 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
+#include <array>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
-#include "dht/directory/peer_table.h"
-#include "dht/directory/route_table.h"
+#include "dht/config.h"
+#include "dht/directory/directory.h"
+#include "dht/directory/routes_by_holder.h"
 #include "dht/makeup.h"
 
 namespace mosaic::dht {
 
-// Counts the live copies of every range in the directory, and finds the peers in trouble. It sends nothing. A
-// directory that has not changed is not counted again.
-class CopyCounter {
+// How many peers are in some trouble, and the lowest of their addresses, in order.
+struct SomePeers {
+  static constexpr size_t kMostListed = 100;
+
+  static SomePeers of(const std::vector<PeerInfo>& peers);
+  bool empty() const { return count == 0; }
+  bool operator==(const SomePeers&) const = default;
+
+  size_t count = 0;
+  std::vector<Address> first;
+};
+
+// Counts the live copies of every range in the directory, and finds the peers in trouble. It sends nothing. It follows
+// each change, so a count takes no longer in a large network than in a small one.
+class CopyCounter final : TableWatcher {
  public:
   // A peer that has gone without leaving.
   struct Lost {
@@ -36,55 +50,78 @@ class CopyCounter {
     size_t full_ranges = 0;
     // Their live copies are all on one machine, in a network that must be able to lose it.
     size_t confined_ranges = 0;
-    std::vector<PeerInfo> slow;
-    std::vector<PeerInfo> full;
-    std::vector<PeerInfo> stalled;
-    std::vector<PeerInfo> mending;
+    SomePeers slow;
+    SomePeers full;
+    SomePeers stalled;
+    SomePeers mending;
     // Holders that strangers cannot reach. They take writes, but count as no copy.
-    std::vector<PeerInfo> unreachable;
-    std::vector<Lost> lost;
+    SomePeers unreachable;
+    // Lost peers that a route still lists.
+    SomePeers missed;
   };
 
-  CopyCounter(const PeerTable& peers, const RouteTable& routes) : peers_(peers), routes_(routes) {}
+  // REQUIRES: the directory has no other watcher.
+  explicit CopyCounter(Directory& directory);
+  CopyCounter(const CopyCounter&) = delete;
+  CopyCounter& operator=(const CopyCounter&) = delete;
+  ~CopyCounter() override { directory_.set_watcher(nullptr); }
 
-  // See Status::makeup. Without it, any lost peer that has no successor at its address is taken for a fourth.
-  void set_makeup(std::optional<Makeup> makeup);
-  // For a watcher that looks once a second. While all is well only news of trouble begins a new count, and a large
-  // directory is counted at most once in many looks. `silent` peers count as lost.
-  const Count& look(std::vector<PeerInfo> silent);
-  // The whole directory as it is now, which takes some milliseconds at 60,000 peers.
-  const Count& count_now(std::vector<PeerInfo> silent);
-  // Leaves out those that the latest count takes for lost.
+  // `silent` peers count as lost until the next count. See Status::makeup. Without it, any lost peer that has no
+  // successor at its address is taken for a fourth.
+  Count count(const std::vector<PeerInfo>& silent = {}, std::optional<Makeup> makeup = std::nullopt);
+  // Leaves out those that have a successor at their address. In a large network there are thousands.
+  std::vector<Lost> lost() const;
   std::vector<PeerInfo> live_among(std::vector<PeerInfo> holders) const;
 
  private:
-  uint64_t changes() const { return peers_.rows().changes() + routes_.rows().changes(); }
-  // Leaves out the moves and splits of ranges that keep four holders, of which a large network always has some.
-  uint64_t alarms() const { return peers_.rows().changes() + routes_.short_routes_learned(); }
-  bool has_successor(const Lost& lost) const;
-  void find_successors();
-  void count_peers();
-  void count(const RouteRow& route);
-  // Adds it to the count if it is.
-  bool note_if_unreachable(PeerId holder);
-  bool is_confined(const RouteRow& route) const;
+  // All that a count needs to know of a route.
+  struct Holders {
+    uint8_t listed = kHolders;
+    uint8_t lost = 0;
+    uint8_t unknown = 0;
+    uint8_t full = 0;
+    uint8_t unreachable = 0;
+    bool share_a_machine = false;
 
+    auto operator<=>(const Holders&) const = default;
+  };
+  struct UnusualRoute {
+    Key first{};
+    uint8_t depth = 0;
+    Holders holders;
+
+    RingOrder order() const { return {static_cast<uint64_t>(first), depth}; }
+  };
+  // Absent peers are lost or leaving.
+  enum Trouble : uint8_t { kSlow, kFull, kStalled, kMending, kUnreachable, kMissed, kAbsent, kTroubles };
+
+  void peer_changed(PeerId peer) override;
+  void route_added(Range range, std::span<const PeerId> holders) override;
+  void route_erased(Range range, std::span<const PeerId> holders) override;
+
+  // A silent peer has one even if the table does not know it.
+  const PeerRow* row_of(PeerId peer) const;
+  bool is_silent(const PeerRow& row) const;
+  bool is_lost(const PeerRow& row) const;
+  bool has_successor(const PeerRow& lost) const;
+  void set_silent(const std::vector<PeerInfo>& silent);
+  void review_troubles(PeerId peer);
+  Holders describe(std::span<const PeerId> holders) const;
+  void tally(Range range, Holders holders);
+  void add_ranges(Count& count, Holders holders, size_t ranges, const std::optional<Makeup>& makeup) const;
+  SomePeers peers_with(Trouble trouble) const;
+
+  Directory& directory_;
   const PeerTable& peers_;
   const RouteTable& routes_;
-  Count count_;
-  size_t looks_to_skip_ = 0;
-  std::optional<Makeup> makeup_;
-  // What the latest count began with.
-  std::optional<uint64_t> changes_;
-  uint64_t alarms_ = 0;
-  std::vector<PeerInfo> silent_;
-  // The full peers, and the lost ones with their places in the count.
-  boost::unordered_flat_map<PeerId, std::optional<size_t>> unwell_;
-  boost::unordered_flat_map<PeerId, PeerInfo> unreachable_;
-  // For each lost peer's address, the peer that was there last, be it alive, lost or left.
-  std::map<Address, PeerRow> last_at_address_;
-  // Of the peers that are not lost.
-  boost::unordered_flat_map<PeerId, uint32_t> machines_;
+  RoutesByHolder routes_by_holder_{routes_};
+  std::vector<PeerRow> silent_;
+  // All other routes have the default Holders.
+  RingTable<UnusualRoute> unusual_routes_;
+  std::map<Holders, size_t> unusual_counts_;
+  std::array<std::set<std::pair<Address, PeerId>>, kTroubles> by_trouble_;
+  // The peers that are in any of those sets, or would be if a route named them.
+  std::map<PeerId, Address> troubled_;
 };
 
 }  // namespace mosaic::dht

@@ -42,6 +42,11 @@ class Directory {
   void refresh_in_background(Key key);
   // See RouteTable::on_later_era.
   void on_later_era(std::function<void()> handler) { routes_.on_later_era(std::move(handler)); }
+  // Null for none.
+  void set_watcher(TableWatcher* watcher) {
+    peers_.set_watcher(watcher);
+    routes_.set_watcher(watcher);
+  }
 
   // The key's route and its holders' addresses, for another peer to `absorb`. Empty if there is no route.
   std::string describe_route(Key key) const;

@@ -14,14 +14,7 @@ namespace {
 constexpr size_t kFewGone = 256;
 constexpr std::chrono::seconds kKeepFewGone = 24h * 7;
 constexpr std::chrono::seconds kKeepManyGone = 1h;
-// Every ten minutes. That is several times the usual churn, and takes under a millisecond.
-constexpr size_t kMostForgottenAtOnce = 2048;
-// A mass outage takes more than a few peers, and more than one in so many, within this time.
-constexpr size_t kFewLost = 4;
-constexpr size_t kPeersForEachLost = 14;
-constexpr Duration kOutageMemory = 90s;
-// A peer on a bad line reports healthy ones. Those deny it at once, which none beyond a partition can.
-constexpr Duration kDeniedWithin = 5s;
+constexpr size_t kMostForgottenInASecond = 64;
 
 enum Flag : uint8_t {
   kGone = 1,
@@ -156,10 +149,7 @@ void PeerTable::store(const PeerRow& row) {
     count_out(old->info);
     owing_records_.erase(row.info.id);
     if (row.gone() && !row.condition.leaving) {
-      // One broken path gets the same peer reported again and again.
-      std::erase_if(losses_, [&](const Loss& loss) { return loss.peer == row.info.id; });
-      losses_.push_front({row.info.id, runtime_.clock.now()});
-      losses_.resize(std::min(losses_.size(), kFewLost + 1 + (rows_.size() / kPeersForEachLost)));
+      losses_.add(row.info.id);
     }
   }
   if (row.gone()) {
@@ -172,9 +162,7 @@ void PeerTable::store(const PeerRow& row) {
       owing_records_.insert(row.info.id);
     }
     if (const PeerRow* old = find(row.info.id); old != nullptr && old->gone()) {
-      const Time now = runtime_.clock.now();
-      std::erase_if(losses_,
-                    [&](const Loss& loss) { return loss.peer == row.info.id && now < loss.at + kDeniedWithin; });
+      losses_.note_return(row.info.id);
     }
   }
   if (!row.alive() && row.info.id != self_.id) {
@@ -183,14 +171,12 @@ void PeerTable::store(const PeerRow& row) {
     missing_.erase(row.order());
   }
   rows_.put(row);
+  if (watcher_ != nullptr) {
+    watcher_->peer_changed(row.info.id);
+  }
   if (on_change_) {
     on_change_();
   }
-}
-
-bool PeerTable::has_mass_outage() const {
-  const size_t bearable = std::max(kFewLost, alive_ / kPeersForEachLost);
-  return losses_.size() > bearable && runtime_.clock.now() < losses_[bearable].at + kOutageMemory;
 }
 
 size_t PeerTable::count_from(Level level) const {
@@ -330,17 +316,27 @@ void PeerTable::change_own_condition(const std::function<void(Condition&)>& chan
 
 void PeerTable::forget_long_gone() {
   const std::chrono::seconds keep = rows_.size() - alive_ > kFewGone ? kKeepManyGone : kKeepFewGone;
-  const int64_t cutoff = age_seconds() - keep.count();
+  forget_gone_before(age_seconds() - keep.count());
+}
+
+void PeerTable::forget_gone_before(int64_t cutoff) {
   std::vector<RingOrder> forgotten;
   missing_.ascend({}, [&](const Missing& peer) {
     if (peer.gone_at != 0 && peer.gone_at < cutoff) {
       forgotten.push_back(peer.order());
     }
-    return forgotten.size() < kMostForgottenAtOnce;
+    return forgotten.size() < kMostForgottenInASecond;
   });
+  if (forgotten.size() == kMostForgottenInASecond) {
+    forget_timer_.set(runtime_.clock.now() + 1s, [this, cutoff] { forget_gone_before(cutoff); });
+  }
   for (const RingOrder& order : forgotten) {
     rows_.erase(order);
     missing_.erase(order);
+    losses_.forget(PeerId{order.first});
+    if (watcher_ != nullptr) {
+      watcher_->peer_changed(PeerId{order.first});
+    }
   }
 }
 

@@ -4,7 +4,6 @@
 #include <boost/smart_ptr/intrusive_ref_counter.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
-#include <deque>
 #include <functional>
 #include <map>
 #include <optional>
@@ -14,7 +13,9 @@
 #include <vector>
 
 #include "dht/directory/peer_index.h"
+#include "dht/directory/recent_losses.h"
 #include "dht/directory/ring_table.h"
+#include "dht/directory/table_watcher.h"
 #include "dht/gossip/gossip.h"
 #include "dht/peer_info.h"
 #include "dht/release.h"
@@ -107,6 +108,7 @@ class PeerTable : public Topic {
   void forget_long_gone();
   // For a client whose news nobody believes. Of two runs of a peer, it then takes the one that it hears of last.
   void stop_disputing() { disputes_ = false; }
+  void set_watcher(TableWatcher* watcher) { watcher_ = watcher; }
 
   const PeerInfo& self() const { return self_; }
   bool is_client() const { return client_only_; }
@@ -118,7 +120,7 @@ class PeerTable : public Topic {
   Duration gone_for(const PeerRow& row) const { return row.gone() ? 1s * (age_seconds() + 1 - row.gone_at) : 0s; }
 
   // Whether so many peers have lately gone without leaving that a partition is the likeliest cause.
-  bool has_mass_outage() const;
+  bool has_mass_outage() const { return losses_.are_a_mass_outage(alive_); }
 
   // These leave out peers that are not alive.
   size_t count() const { return alive_; }
@@ -142,10 +144,6 @@ class PeerTable : public Topic {
   std::optional<PeerInfo> sample_missing() const;
 
  private:
-  struct Loss {
-    PeerId peer{};
-    Time at;
-  };
   struct Missing {
     PeerId peer{};
     uint32_t gone_at = 0;
@@ -162,6 +160,8 @@ class PeerTable : public Topic {
   void count_out(const PeerInfo& peer);
   uint32_t age_seconds() const;
   void consider(PeerRow claim);
+  // A few at a time. `cutoff` is like PeerRow::gone_at.
+  void forget_gone_before(int64_t cutoff);
   // Every run starts with stamp 1, so a client's row of an ended run may outrank that of the present one. Nobody
   // fetches a client's rows, so it hands that one in, for the peer to outbid.
   void dispute(PeerId id);
@@ -175,6 +175,7 @@ class PeerTable : public Topic {
   const bool client_only_;
   const Time started_;
   std::function<void()> on_change_;
+  TableWatcher* watcher_ = nullptr;
   RingTable<PeerRow> rows_;
   // The other peers that are not alive.
   RingTable<Missing> missing_;
@@ -182,8 +183,7 @@ class PeerTable : public Topic {
   PeerIndex alive_by_machine_;
   size_t alive_ = 0;
   std::map<Level, size_t> alive_at_level_;
-  // When the latest peers went without leaving, newest first, and just enough of them to tell a mass outage.
-  std::deque<Loss> losses_;
+  RecentLosses losses_{runtime_.clock};
   boost::unordered_flat_map<uint32_t, Machine> machines_;
   boost::unordered_flat_map<uint32_t, uint32_t> alive_in_region_;
   Mates mates_;
@@ -192,6 +192,7 @@ class PeerTable : public Topic {
   bool disputes_ = true;
   std::set<PeerId> disputed_;
   Timer dispute_timer_{runtime_.clock};
+  Timer forget_timer_{runtime_.clock};
 };
 
 }  // namespace mosaic::dht

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <utility>
@@ -21,16 +22,18 @@ class RingTable {
   uint64_t changes() const { return changes_; }
 
   const Row* find(RingOrder order) const {
-    const Slice& slice = slices_[slice_of(order)];
-    const auto row = lower_bound(slice, order);
+    const Arc& arc = arcs_[arc_of(order)];
+    const Slice& slice = arc.slices[arc.slice_of(order)];
+    const auto row = arc.lower_bound(slice, order);
     return row != slice.end() && row->order() == order ? &*row : nullptr;
   }
 
   // A large table is seldom cached. Announcing many searches before making them lets their waits for memory overlap.
   void expect(RingOrder order) const {
     constexpr ptrdiff_t kUsualError = 4;
-    const Slice& slice = slices_[slice_of(order)];
-    const ptrdiff_t middle = likely_place(slice, order);
+    const Arc& arc = arcs_[arc_of(order)];
+    const Slice& slice = arc.slices[arc.slice_of(order)];
+    const ptrdiff_t middle = arc.likely_place(slice, order);
     for (auto row = std::max(middle - kUsualError, ptrdiff_t{0});
          row < std::min(middle + kUsualError, std::ssize(slice)); ++row) {
       __builtin_prefetch(&slice[row]);
@@ -40,8 +43,9 @@ class RingTable {
   // Replaces any row of the same order.
   void put(Row row) {
     ++changes_;
-    Slice& slice = slices_[slice_of(row.order())];
-    const auto index = lower_bound(slice, row.order()) - slice.cbegin();
+    Arc& arc = arcs_[arc_of(row.order())];
+    Slice& slice = arc.slices[arc.slice_of(row.order())];
+    const auto index = arc.lower_bound(slice, row.order()) - slice.cbegin();
     if (std::cmp_less(index, slice.size()) && slice[index].order() == row.order()) {
       slice[index] = std::move(row);
       return;
@@ -50,22 +54,29 @@ class RingTable {
       slice.reserve(slice.size() + (slice.size() / 8) + 1);
     }
     slice.insert(slice.begin() + index, std::move(row));
-    if (++size_ > kRowsInASlice * slices_.size()) {
-      halve_slices();
+    ++size_;
+    if (++arc.size > kRowsInASlice * arc.slices.size()) {
+      arc.halve_slices();
     }
   }
 
   // REQUIRES: find(order).
   void erase(RingOrder order) {
-    Slice& slice = slices_[slice_of(order)];
-    slice.erase(lower_bound(slice, order));
+    Arc& arc = arcs_[arc_of(order)];
+    Slice& slice = arc.slices[arc.slice_of(order)];
+    slice.erase(arc.lower_bound(slice, order));
+    --arc.size;
     --size_;
     ++changes_;
   }
 
   // REQUIRES: index < size().
   const Row& at(size_t index) const {
-    const Slice* slice = slices_.data();
+    const Arc* arc = arcs_.data();
+    for (; index >= arc->size; ++arc) {
+      index -= arc->size;
+    }
+    const Slice* slice = arc->slices.data();
     for (; index >= slice->size(); ++slice) {
       index -= slice->size();
     }
@@ -75,11 +86,14 @@ class RingTable {
   // Visits the rows from `order` up, for as long as `visit` returns true. Returns false if it was stopped.
   template <typename Visit>
   bool ascend(RingOrder order, Visit visit) const {
-    for (size_t index = slice_of(order); index < slices_.size(); ++index) {
-      const Slice& slice = slices_[index];
-      for (auto row = lower_bound(slice, order); row != slice.end(); ++row) {
-        if (!visit(*row)) {
-          return false;
+    for (size_t place = arc_of(order); place < arcs_.size(); ++place) {
+      const Arc& arc = arcs_[place];
+      for (size_t index = place == arc_of(order) ? arc.slice_of(order) : 0; index < arc.slices.size(); ++index) {
+        const Slice& slice = arc.slices[index];
+        for (auto row = arc.lower_bound(slice, order); row != slice.end(); ++row) {
+          if (!visit(*row)) {
+            return false;
+          }
         }
       }
     }
@@ -88,9 +102,12 @@ class RingTable {
 
   // The last row below `order`, or null.
   const Row* before(RingOrder order) const {
-    for (size_t index = slice_of(order) + 1; index-- > 0;) {
-      if (const auto row = lower_bound(slices_[index], order); row != slices_[index].begin()) {
-        return &*std::prev(row);
+    for (size_t place = arc_of(order) + 1; place-- > 0;) {
+      const Arc& arc = arcs_[place];
+      for (size_t index = place == arc_of(order) ? arc.slice_of(order) + 1 : arc.slices.size(); index-- > 0;) {
+        if (const auto row = arc.lower_bound(arc.slices[index], order); row != arc.slices[index].begin()) {
+          return &*std::prev(row);
+        }
       }
     }
     return nullptr;
@@ -99,38 +116,48 @@ class RingTable {
  private:
   using Slice = std::vector<Row>;
   static constexpr size_t kRowsInASlice = 64;
+  static constexpr int kDepthOfArcs = 4;
 
-  void halve_slices() {
-    std::vector<Slice> halves;
-    halves.reserve(2 * slices_.size());
-    --shift_;
-    for (Slice& slice : slices_) {
-      const auto middle = lower_bound(slice, {uint64_t{halves.size() + 1} << shift_, 0});
-      halves.emplace_back(slice.cbegin(), middle);
-      halves.emplace_back(middle, slice.cend());
-      slice = Slice();
+  // Each arc of the ring halves its own slices, so that no insertion copies the whole table.
+  struct Arc {
+    void halve_slices() {
+      std::vector<Slice> halves;
+      halves.reserve(2 * slices.size());
+      --shift;
+      for (Slice& slice : slices) {
+        const auto middle =
+            std::ranges::partition_point(slice, [this](const Row& row) { return slice_of(row.order()) % 2 == 0; });
+        halves.emplace_back(slice.begin(), middle);
+        halves.emplace_back(middle, slice.end());
+        slice = Slice();
+      }
+      slices = std::move(halves);
     }
-    slices_ = std::move(halves);
-  }
 
-  size_t slice_of(RingOrder order) const { return order.first >> shift_; }
-  // If the slice's rows are spread evenly.
-  ptrdiff_t likely_place(const Slice& slice, RingOrder order) const {
-    return static_cast<ptrdiff_t>(((order.first << (64 - shift_) >> 32) * slice.size()) >> 32);
-  }
-  Slice::const_iterator lower_bound(const Slice& slice, RingOrder order) const {
-    auto row = slice.begin() + likely_place(slice, order);
-    while (row != slice.end() && row->order() < order) {
-      ++row;
+    size_t slice_of(RingOrder order) const { return order.first << kDepthOfArcs >> kDepthOfArcs >> shift; }
+    // If the slice's rows are spread evenly.
+    ptrdiff_t likely_place(const Slice& slice, RingOrder order) const {
+      return static_cast<ptrdiff_t>(((order.first << (64 - shift) >> 32) * slice.size()) >> 32);
     }
-    while (row != slice.begin() && std::prev(row)->order() >= order) {
-      --row;
+    Slice::const_iterator lower_bound(const Slice& slice, RingOrder order) const {
+      auto row = slice.begin() + likely_place(slice, order);
+      while (row != slice.end() && row->order() < order) {
+        ++row;
+      }
+      while (row != slice.begin() && std::prev(row)->order() >= order) {
+        --row;
+      }
+      return row;
     }
-    return row;
-  }
 
-  std::vector<Slice> slices_ = std::vector<Slice>(2);
-  int shift_ = 63;
+    std::vector<Slice> slices = std::vector<Slice>(1);
+    int shift = 64 - kDepthOfArcs;
+    uint32_t size = 0;
+  };
+
+  static size_t arc_of(RingOrder order) { return order.first >> (64 - kDepthOfArcs); }
+
+  std::array<Arc, size_t{1} << kDepthOfArcs> arcs_;
   size_t size_ = 0;
   uint64_t changes_ = 0;
 };

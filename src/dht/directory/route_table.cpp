@@ -4,7 +4,6 @@
 #include <bit>
 #include <utility>
 
-#include "dht/config.h"
 #include "dht/era.h"
 #include "runtime/bytes.h"
 
@@ -86,9 +85,11 @@ bool RouteTable::learn(Range range, Epoch epoch, std::span<const PeerId> ids) {
     many_holders_[range].assign(ids.begin(), ids.end());
   }
   rows_.put(row);
-  short_routes_learned_ += ids.size() < kHolders ? 1 : 0;
   shallowest_ = std::min(shallowest_, row.depth);
   gossip_.added(TopicId::routes, row.first, fact(row));
+  if (watcher_ != nullptr) {
+    watcher_->route_added(range, ids);
+  }
   erase_if_covered_around(range);
   return true;
 }
@@ -155,8 +156,11 @@ void RouteTable::erase_if_covered_around(Range range) {
 
 void RouteTable::erase(RouteRow row) {
   gossip_.removed(TopicId::routes, row.first, fact(row));
-  many_holders_.erase(row.range());
   rows_.erase(row.order());
+  if (watcher_ != nullptr) {
+    watcher_->route_erased(row.range(), holders(row));
+  }
+  many_holders_.erase(row.range());
 }
 
 }  // namespace mosaic::dht

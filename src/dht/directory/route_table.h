@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "dht/directory/ring_table.h"
+#include "dht/directory/table_watcher.h"
 #include "dht/gossip/gossip.h"
 #include "dht/peer_info.h"
 
@@ -47,12 +48,11 @@ class RouteTable : public Topic {
   std::string fact(const RouteRow& row) const;
   const RingTable<RouteRow>& rows() const { return rows_; }
   bool covers_ring() const;
-  // How many of the routes that were news had fewer than kHolders.
-  uint64_t short_routes_learned() const { return short_routes_learned_; }
   // Whether any range is known to have been rebuilt.
   bool knows_later_era() const { return knows_later_era_; }
   // `handler` runs whenever a route puts a key in a later era. It must not use the table.
   void on_later_era(std::function<void()> handler) { on_later_era_ = std::move(handler); }
+  void set_watcher(TableWatcher* watcher) { watcher_ = watcher; }
 
  private:
   const RouteRow* deepest_around(Key key, uint8_t max_depth) const;
@@ -65,7 +65,7 @@ class RouteTable : public Topic {
   Gossip& gossip_;
   RingTable<RouteRow> rows_;
   std::map<Range, std::vector<PeerId>> many_holders_;
-  uint64_t short_routes_learned_ = 0;
+  TableWatcher* watcher_ = nullptr;
   bool knows_later_era_ = false;
   std::function<void()> on_later_era_;
   // No row has ever been wider.

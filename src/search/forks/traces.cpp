@@ -1,5 +1,6 @@
 #include "search/forks/traces.h"
 
+#include <deque>
 #include <map>
 
 #include "dht/gather.h"

@@ -14,10 +14,7 @@ inline std::vector<std::string> machines(std::string_view letters) {
 }
 
 inline size_t confined_ranges(const TestPeer& peer) {
-  const Directory& directory = peer.dht().directory();
-  CopyCounter counter(directory.peers(), directory.routes());
-  counter.set_makeup(peer.dht().status().makeup);
-  return counter.count_now({}).confined_ranges;
+  return CopyCounter(peer.dht().directory()).count({}, peer.dht().status().makeup).confined_ranges;
 }
 
 inline bool is_stored_outside(TestNetwork& network, Key key, std::string_view machine) {

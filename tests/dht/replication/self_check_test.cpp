@@ -8,8 +8,7 @@ namespace {
 constexpr Key kKey{0x1234'5678'9abc'def0};
 
 CopyCounter::Count count_at(const TestPeer& peer) {
-  const Directory& directory = peer.dht().directory();
-  return CopyCounter(directory.peers(), directory.routes()).count_now(peer.dht().status().awaited);
+  return CopyCounter(peer.dht().directory()).count(peer.dht().status().awaited);
 }
 
 void expect_no_alarm_for(TestNetwork& network, Duration time) {
@@ -20,10 +19,7 @@ void expect_no_alarm_for(TestNetwork& network, Duration time) {
 }
 
 size_t copies_wanted_at(const TestPeer& peer) {
-  const Directory& directory = peer.dht().directory();
-  CopyCounter counter(directory.peers(), directory.routes());
-  counter.set_makeup(peer.dht().status().makeup);
-  return counter.count_now({}).wanted_copies;
+  return CopyCounter(peer.dht().directory()).count({}, peer.dht().status().makeup).wanted_copies;
 }
 
 TEST(WantedCopies, AreThreeOnceOneOfThreePeersIsReplacedElsewhere) {
@@ -116,9 +112,10 @@ TEST(Stalls, APowerCutThatOnePeerDoesNotSurviveIsReportedAndARecoveryLosesNothin
   for (const TestPeer* peer : network.live()) {
     EXPECT_FALSE(count_at(*peer).stalled.empty());
   }
-  const CopyCounter::Count count = count_at(network.peers[0]);
-  ASSERT_EQ(count.lost.size(), 1);
-  EXPECT_EQ(count.lost[0].row.info.id, dead);
+  CopyCounter counter(network.peers[0].dht().directory());
+  counter.count(network.peers[0].dht().status().awaited);
+  ASSERT_EQ(counter.lost().size(), 1);
+  EXPECT_EQ(counter.lost()[0].row.info.id, dead);
 
   network.peers.back().kill();
   EXPECT_FALSE(network.world.run(network.peers[0].dht().force_recovery()).rebuilt.empty());

@@ -505,8 +505,7 @@ TEST(Teams, AllHearWithinFifteenSecondsThatARangeHasLostItsQuorum) {
     }
     network.world.run_for(15s);
     for (const TestPeer* peer : network.live()) {
-      const Directory& directory = peer->dht().directory();
-      const CopyCounter::Count count = CopyCounter(directory.peers(), directory.routes()).count_now({});
+      const CopyCounter::Count count = CopyCounter(peer->dht().directory()).count();
       ASSERT_TRUE(count.broken_ranges > 0 || !count.stalled.empty()) << dead_holders;
     }
   }

@@ -8,9 +8,8 @@
 namespace mosaic::dht::testing {
 namespace {
 
-CopyCounter::Count count_at(RoutingPeer& peer) {
-  return CopyCounter(peer.directory.peers(), peer.directory.routes()).count_now({});
-}
+CopyCounter::Count count_at(RoutingPeer& peer) { return CopyCounter(peer.directory).count(); }
+std::vector<CopyCounter::Lost> lost_at(RoutingPeer& peer) { return CopyCounter(peer.directory).lost(); }
 
 TEST(CopyCounter, SparesAndClientsOfALargeNetworkHearOfAConditionAndOfItsEnd) {
   RoutingNetwork network(1);
@@ -23,7 +22,7 @@ TEST(CopyCounter, SparesAndClientsOfALargeNetworkHearOfAConditionAndOfItsEnd) {
   network[2].directory.declare({.full = true});
   const auto names_both = [&](RoutingPeer& peer) {
     const CopyCounter::Count count = count_at(peer);
-    return count.slow == std::vector{network.info(1)} && count.full == std::vector{network.info(2)};
+    return count.slow == SomePeers::of({network.info(1)}) && count.full == SomePeers::of({network.info(2)});
   };
   EXPECT_TRUE(network.await_all(names_both, 5s));
 
@@ -77,9 +76,9 @@ TEST(CopyCounter, APeerThatOnlyAnOutdatedRouteNamedIsNotMissed) {
   RoutingNetwork network(4);
   ASSERT_TRUE(network.grow(3));
   network[0].directory.learn({Range{}, 1, {network.info(0), {.id = PeerId{7}, .address = {7, 7}}}});
-  EXPECT_EQ(count_at(network[0]).lost.size(), 1);
+  EXPECT_EQ(lost_at(network[0]).size(), 1);
   network.assign(Range{}, 2, {0, 1, 2});
-  EXPECT_EQ(count_at(network[0]).lost.size(), 0);
+  EXPECT_EQ(lost_at(network[0]).size(), 0);
   EXPECT_EQ(count_at(network[0]).short_ranges, 0);
 }
 
@@ -89,57 +88,93 @@ TEST(CopyCounter, ASilentPeerIsLostThoughNoRouteNamesIt) {
   network.assign(Range{}, 1, {0, 1, 2, 3});
   const PeerInfo witness{.id = PeerId{7}, .address = {7, 7}};
   const PeerInfo succeeded{.id = PeerId{8}, .address = network.info(3).address};
-  CopyCounter counter(network[0].directory.peers(), network[0].directory.routes());
-  const CopyCounter::Count& count = counter.count_now({witness, succeeded, witness});
-  ASSERT_EQ(count.lost.size(), 1);
-  EXPECT_EQ(count.lost[0].row.info, witness);
+  CopyCounter counter(network[0].directory);
+  const CopyCounter::Count count = counter.count({witness, succeeded, witness});
+  ASSERT_EQ(counter.lost().size(), 1);
+  EXPECT_EQ(counter.lost()[0].row.info, witness);
   EXPECT_EQ(count.short_ranges, 0);
 }
 
-TEST(CopyCounter, AHealthyNetworkIsCountedAgainOnlyForNewsOfTrouble) {
-  RoutingNetwork network(5);
-  ASSERT_TRUE(network.grow(5));
-  network.assign(Range{}, 1, {0, 1, 2, 3});
-  CopyCounter counter(network[0].directory.peers(), network[0].directory.routes());
-  EXPECT_EQ(counter.look({}).ranges, 1);
-  network.assign(Range{}.lower_half(), 2, {0, 1, 2, 4});
-  network.assign(Range{}.upper_half(), 2, {0, 1, 2, 3});
-  EXPECT_EQ(counter.look({}).ranges, 1);
-  EXPECT_EQ(counter.count_now({}).ranges, 2);
-
-  network.assign(Range{}.lower_half(), 3, {0, 1, 2});
-  EXPECT_EQ(counter.look({}).short_ranges, 1);
-  network.assign(Range{}.lower_half(), 4, {0, 1, 2, 3});
-  EXPECT_EQ(counter.look({}).short_ranges, 0);
+// Slow and obvious, and only for networks of teams on many machines.
+CopyCounter::Count count_afresh(const Directory& directory, const std::vector<PeerInfo>& silent) {
+  const auto is_lost = [&](const PeerRow& row) {
+    return !row.condition.leaving && (!row.alive() || std::ranges::count(silent, row.info) > 0);
+  };
+  CopyCounter::Count count{.fewest_copies = kMaxRouteHolders};
+  std::set<PeerId> named;
+  directory.routes().rows().ascend({}, [&](const RouteRow& route) {
+    size_t lost = 0;
+    std::set<uint32_t> machines;
+    for (const PeerId holder : directory.routes().holders(route)) {
+      named.insert(holder);
+      if (const PeerRow* row = directory.peers().find(holder); row != nullptr && is_lost(*row)) {
+        ++lost;
+      } else if (row != nullptr) {
+        machines.insert(row->info.machine);
+      }
+    }
+    const size_t copies = route.holder_count - lost;
+    ++count.ranges;
+    count.fewest_copies = std::min(count.fewest_copies, copies);
+    count.short_ranges += copies < kHolders ? 1 : 0;
+    count.broken_ranges += copies < kMinCopies && lost > 0 ? 1 : 0;
+    count.confined_ranges += machines.size() == 1 ? 1 : 0;
+    return true;
+  });
+  std::vector<PeerInfo> missed;
+  std::vector<PeerInfo> slow;
+  directory.peers().rows().ascend({}, [&](const PeerRow& row) {
+    if (is_lost(row) && named.contains(row.info.id)) {
+      missed.push_back(row.info);
+    } else if (!is_lost(row) && !row.condition.leaving && row.condition.slow) {
+      slow.push_back(row.info);
+    }
+    return true;
+  });
+  count.missed = SomePeers::of(missed);
+  count.slow = SomePeers::of(slow);
+  return count;
 }
 
-TEST(CopyCounter, AWatcherCountsALargeDirectoryOnlyNowAndThen) {
-  constexpr uint8_t kDepth = 14;
-  constexpr uint64_t kRanges = uint64_t{1} << kDepth;
-  RoutingNetwork network(3);
-  ASSERT_TRUE(network.grow(4));
-  Directory& directory = network[0].directory;
-  for (uint64_t index = 0; index < kRanges; ++index) {
-    Route route{{Key{index << (64 - kDepth)}, kDepth}, 1, {network.info(0), network.info(1), network.info(2)}};
-    if (index % 2 == 0) {
-      route.holders.push_back(network.info(3));
+TEST(CopyCounter, AgreesWithAFreshCountThroughRandomChanges) {
+  constexpr uint32_t kPeers = 300;
+  RoutingNetwork network(6);
+  Directory& directory = network[network.add()].directory;
+  Random& random = network.world().random();
+  CopyCounter counter(directory);
+  std::vector<PeerInfo> peers;
+  for (uint32_t number = 0; number < kPeers; ++number) {
+    // Pairs of ids begin alike, and the last ten peers are at first known only from routes.
+    const uint64_t id = number % 2 == 0 ? random() : static_cast<uint64_t>(peers.back().id) + 1;
+    peers.push_back({.id = PeerId{id}, .address = {number + 1, 9}, .machine = number % 3});
+    if (number < kPeers - 10) {
+      introduce(peers.back(), directory);
     }
-    directory.learn(route);
   }
-  CopyCounter counter(directory.peers(), directory.routes());
-  EXPECT_EQ(counter.look({}).ranges, kRanges);
-  EXPECT_EQ(counter.look({}).short_ranges, kRanges / 2);
+  for (uint32_t step = 2; step < 4000; ++step) {
+    PeerInfo& peer = peers[random.below(kPeers)];
+    peer.machine = random.below(3);
+    peer.address.port = random.below(2);
+    const bool goes = random.below(4) == 0;
+    wire::RouteDescription news;
+    news.add_peers(
+        PeerRow{peer, step, goes ? 1U : 0U, {.slow = step % 3 == 0, .leaving = goes && step % 4 == 0}}.fact());
+    const Range range = Range::around(Key{random()}, 3 + random.below(12));
+    append(*news.mutable_route(), range.first);
+    append(*news.mutable_route(), range.depth);
+    append(*news.mutable_route(), Epoch{step});
+    for (size_t first = random.below(kPeers), holders = 2 + random.below(5); holders > 0; --holders) {
+      append(*news.mutable_route(), peers[(first + holders) % kPeers].id);
+    }
+    directory.absorb(news.SerializeAsString());
 
-  // In a network this large only the peers that are listed as lost are looked for.
-  for (uint32_t index = 0; index < kLeastPeersForTeams; ++index) {
-    introduce({.id = PeerId{index}, .address = {index + 1, 9}}, directory);
+    const std::vector<PeerInfo> silent(peers.begin(), peers.begin() + (step / 5 % 4));
+    const auto figures = [](const CopyCounter::Count& count) {
+      return std::tuple(count.ranges, count.fewest_copies, count.short_ranges, count.broken_ranges,
+                        count.confined_ranges, count.missed, count.slow);
+    };
+    ASSERT_EQ(figures(counter.count(silent)), figures(count_afresh(directory, silent))) << step;
   }
-  directory.report_gone(network.info(1));
-  EXPECT_EQ(counter.look({}).broken_ranges, 0);
-  for (int look = 0; look < 2; ++look) {
-    counter.look({});
-  }
-  EXPECT_EQ(counter.look({}).broken_ranges, kRanges / 2);
 }
 
 TEST(CopyCounter, OnlyTheLastPeerAtAnAddressCanBeLost) {
@@ -159,8 +194,9 @@ TEST(CopyCounter, OnlyTheLastPeerAtAnAddressCanBeLost) {
     network.crash(3);
     network.world().run_for(20s);
     const CopyCounter::Count count = count_at(network[0]);
-    ASSERT_EQ(count.lost.size(), leaves ? 0 : 1);
-    EXPECT_TRUE(leaves || count.lost[0].row.info == last);
+    const std::vector<CopyCounter::Lost> lost = lost_at(network[0]);
+    ASSERT_EQ(lost.size(), leaves ? 0 : 1);
+    EXPECT_TRUE(leaves || lost[0].row.info == last);
     EXPECT_EQ(count.short_ranges, leaves ? 0 : 1);
   }
 }
