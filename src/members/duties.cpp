@@ -12,6 +12,8 @@ using search::Failure;
 // Each holder tells so many of a change. The neighbours see to it that chance leaves nobody out.
 constexpr size_t kNeighboursTold = 2;
 constexpr size_t kStrangersTold = 8;
+// It must cross the largest network in a few hops.
+constexpr size_t kStrangersToldOfNewKey = 30;
 constexpr Duration kHandoverTime = 1h;
 constexpr Duration kRetryDelay = 1s;
 
@@ -50,8 +52,9 @@ void Duties::note_change() {
   }
   const dht::Directory& directory = peer_.dht.directory();
   const dht::PeerId self = directory.self().id;
+  const bool is_key_new = peer_.runtime.clock.now() < papers_.key_made() + TrafficKeys::kSealsAfter;
   for (const auto& told : {directory.peers_near(dht::Key{static_cast<uint64_t>(self)}, kNeighboursTold + 1),
-                           directory.random_peers(kStrangersTold)}) {
+                           directory.random_peers(is_key_new ? kStrangersToldOfNewKey : kStrangersTold)}) {
     for (const dht::PeerInfo& other : told) {
       if (other.id != self) {
         member_.exchange().compare_with(other.address);

@@ -10,7 +10,7 @@
 namespace mosaic::members {
 namespace {
 
-constexpr int kMostOwnAtOnce = 16;
+constexpr int kMostOwnAtOnce = 48;
 constexpr int kMostOthersAtOnce = 4;
 // From one comparison with a peer to the next.
 constexpr Duration kGap = 100ms;

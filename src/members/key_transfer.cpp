@@ -54,7 +54,7 @@ Task<KeyAnswer> fetch_key(Lobby* lobby, Papers* papers, Address from) {
     // The giver may lack an order that lets this peer in.
     co_return papers->ledger().admits(papers->card()) ? KeyAnswer::none : KeyAnswer::refused;
   }
-  papers->consider(grant.key(), grant.age_ms() * 1ms);
+  papers->consider(grant.key(), (grant.age_ms() * 1ms) + (lobby->rpc.round_trip(from).value_or(0s) / 2));
   co_return KeyAnswer::granted;
 }
 

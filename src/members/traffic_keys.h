@@ -16,9 +16,9 @@ Secret guest_secret(const Secret& of_holders, transport::Incarnation guest);
 class TrafficKeys {
  public:
   // Until a key is this old, it only opens. Meanwhile it spreads.
-  static constexpr Duration kSealsAfter = 2500ms;
+  static constexpr Duration kSealsAfter = 3600ms;
   // From then on, the keys before it open nothing.
-  static constexpr Duration kStandsAloneAfter = 3500ms;
+  static constexpr Duration kStandsAloneAfter = 4s;
 
   TrafficKeys(Runtime& runtime, Role role);
 
