@@ -43,6 +43,6 @@ Moderators, publishers' licences and names, signed facts, and orders for `recove
 Simulated peers that ignore their expulsion found the first two.
 
 - **Nobody was ever cut.** Ranges were judged by asking a holder that stays. When 8 of 12 peers were expelled, whole ranges had none, and all 8 were still spared after 10 minutes. Now the witnesses are asked too.
-- **Leavers handed ranges to peers that were about to be cut**, which left some entries with two copies. A cut peer still answers for 2.5 s, and looks like a fine, empty target. Now no holder gives a seat to a peer that its key names, and handing over begins only once the cuts are chosen.
+- **Leavers handed ranges to peers that were about to be cut**, which left some entries with two copies. A cut peer still answers for some seconds, and looks like a fine, empty target. Now no holder gives a seat to a peer that its key names, and handing over begins only once the cuts are chosen.
 - **Guests kept ended runs in their directory.** A client repairs those by passing them on as news, and a guest's news is dropped. Now a guest takes the holders' word.
 - **`mosaic init` wanted a home folder** for the steward's key, which the documented founding under systemd does not have. That was found by reading.

@@ -9,6 +9,10 @@ class Expulsions : public Community {
   void expect_shut_out(Peer& expelled) {
     for (Peer& other : peers) {
       if (other.node && !other.is_stubborn) {
+        // A missing reply would not show that a write had no effect.
+        std::string datagram;
+        expelled.member->seal({expelled.member->incarnation(), other.member->incarnation(), 1}, "text", {}, datagram);
+        EXPECT_FALSE(other.member->open(datagram));
         EXPECT_FALSE(asks(expelled, other));
         EXPECT_FALSE(asks(other, expelled));
         EXPECT_TRUE(asks(other, peers[1]));
@@ -124,6 +128,20 @@ TEST_F(Expulsions, TwoSidesOfAPartitionEndWithAKeyThatNeitherSideHad) {
   EXPECT_FALSE(leaked.contains(peers[0].papers->key()->secret()));
   expect_shut_out(peers[10]);
   expect_shut_out(peers[11]);
+}
+
+TEST_F(Expulsions, OfTwoKeysThatEachLetSomeoneInNeitherIsKept) {
+  found(6);
+  const std::array orders{draft(peers[0], only(peers[4])), draft(peers[0], only(peers[5]))};
+  for (size_t side = 0; side < orders.size(); ++side) {
+    std::ranges::for_each(orders, std::bind_front(&Papers::add, &*peers[side].papers));
+    peers[side].papers->make_key({.expulsions = {orders.at(side).id()}});
+  }
+  Papers& papers = *peers[0].papers;
+  const std::set leaked{papers.key()->secret(), peers[1].papers->key()->secret()};
+  papers.consider(*peers[1].papers->key(), 0s);
+  EXPECT_FALSE(leaked.contains(papers.key()->secret()));
+  EXPECT_TRUE(papers.bans().is_complete(papers.ledger()));
 }
 
 TEST_F(Expulsions, AnotherHolderCarriesOutAnOrderWhoseTakerDied) {
