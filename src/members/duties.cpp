@@ -14,6 +14,8 @@ constexpr size_t kNeighboursTold = 2;
 constexpr size_t kStrangersTold = 8;
 // It must cross the largest network in a few hops.
 constexpr size_t kStrangersToldOfNewKey = 30;
+// Each peer that passes a key on only estimates its age.
+constexpr Duration kLagOfOthers = 200ms;
 constexpr Duration kHandoverTime = 1h;
 constexpr Duration kRetryDelay = 1s;
 
@@ -162,7 +164,7 @@ Task<std::optional<Failure>> Duties::submit(Order order, Time deadline) {
     co_return Failure{Failure::Kind::busy, "the order is taken, but this peer cannot save it; is its disk full?"};
   }
   if (order.text().has_expulsion()) {
-    co_await Sleep(clock, std::max(papers_.key_made() + TrafficKeys::kStandsAloneAfter - clock.now(), 0us));
+    co_await Sleep(clock, std::max(papers_.key_made() + TrafficKeys::kStandsAloneAfter + kLagOfOthers - clock.now(), 0us));
   }
   co_return std::nullopt;
 }
