@@ -164,7 +164,8 @@ Task<std::optional<Failure>> Duties::submit(Order order, Time deadline) {
     co_return Failure{Failure::Kind::busy, "the order is taken, but this peer cannot save it; is its disk full?"};
   }
   if (order.text().has_expulsion()) {
-    co_await Sleep(clock, std::max(papers_.key_made() + TrafficKeys::kStandsAloneAfter + kLagOfOthers - clock.now(), 0us));
+    co_await Sleep(clock,
+                   std::max(papers_.key_made() + TrafficKeys::kStandsAloneAfter + kLagOfOthers - clock.now(), 0us));
   }
   co_return std::nullopt;
 }

@@ -11,6 +11,9 @@ namespace {
 constexpr Duration kWarningInterval = 60s;
 
 bool well_formed(const Frame& frame, std::string_view payload) {
+  if (index_of(frame.priority) >= kPriorities) {
+    return false;
+  }
   switch (frame.kind) {
     case FrameKind::request:
     case FrameKind::reply:

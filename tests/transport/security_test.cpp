@@ -1,5 +1,6 @@
+#include "runtime/bytes.h"
 #include "tests/transport/pair.h"
-#include "transport/cipher.h"
+#include "transport/frame.h"
 #include "transport/sessions.h"
 
 namespace mosaic::transport {
@@ -65,6 +66,15 @@ TEST_F(Security, EveryChangedOrMissingByteIsNoticed) {
   EXPECT_EQ(server->counters().sent[static_cast<size_t>(kEcho.priority)].datagrams, 0);
   inject(genuine);
   EXPECT_EQ(handled, 1);
+}
+
+TEST_F(Security, AFrameWithAnUnknownPriorityIsRejected) {
+  const Frame frame{.priority = Priority{kPriorities}, .method = kEcho.id, .fragments = 1, .ends_burst = 1};
+  std::string datagram;
+  Cipher(kSecret).seal({Incarnation{1}, server->self().incarnation, 1}, bytes_of(frame), {}, datagram);
+  world.fabric().send(client_host.address(), server_host.address(), datagram);
+  world.run_for(1s);
+  EXPECT_EQ(server->counters().datagrams_rejected, 1);
 }
 
 TEST_F(Security, AnotherNetworkGetsNoAnswer) {
