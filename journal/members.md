@@ -45,4 +45,41 @@ Simulated peers that ignore their expulsion found the first two.
 - **Nobody was ever cut.** Ranges were judged by asking a holder that stays. When 8 of 12 peers were expelled, whole ranges had none, and all 8 were still spared after 10 minutes. Now the witnesses are asked too.
 - **Leavers handed ranges to peers that were about to be cut**, which left some entries with two copies. A cut peer still answers for some seconds, and looks like a fine, empty target. Now no holder gives a seat to a peer that its key names, and handing over begins only once the cuts are chosen.
 - **Guests kept ended runs in their directory.** A client repairs those by passing them on as news, and a guest's news is dropped. Now a guest takes the holders' word.
+- **Blocked publishers could hide another.** If they filled an image's first answer, a search dropped the image though later pages had a listing. A model that had not written the code found that by reading.
+- **Two of twelve mutations went unnoticed**, one of them the core: an old key that keeps opening. The tests had only shown that the expelled got no reply, which it could not have read anyway. The stricter test then showed that `expel` returned just before the other holders dropped the old key.
 - **`mosaic init` wanted a home folder** for the steward's key, which the documented founding under systemd does not have. That was found by reading.
+
+## How long two keys overlap
+
+A member that lacks the new key when the others begin to seal with it loses datagrams. [`key_spread.cpp`](experiments/key_spread.cpp) times three changes of key among 1,000 simulated holders and 20 guests.
+These are the seconds until the last had it.
+
+| round trip between any two | each holder tells | last holder | last guest |
+| --- | --- | --- | --- |
+| 100 ms | 10 others | 1.1 to 1.4 | 1.8 to 2.1 |
+| 100 ms | 32 | 0.8 to 0.9 | 1.1 to 1.7 |
+| 300 ms, with 2% loss | 10 | 3.3 to 3.7 | 4.5 to 5.1 |
+| 300 ms, with 2% loss | 32 | 2.7 to 3.2 | 3.4 to 4.4 |
+
+The first guess was to tell 10, seal after 2.5 s and drop the old key after 3.5 s. On the bad network about half the holders were then late. Now it is 32, 3.6 s and 4 s, which is what the target of 5 s leaves.
+Nobody can call a guest, so one that is idle notices only at its next poll, and on such a network can still be deaf for most of a second.
+
+## Measured
+
+`bench/many_peers.py --peers 1440` ran before and after, in turn, on a separate machine of 32 cores. In the three runs with a star, its cores waited for their host for 174 to 392 s in all.
+
+| | before | after |
+| --- | --- | --- |
+| search p99, ms | 103.3\*, 12.4\*, 13.3 | 43.4\*, 13.3, 13.1 |
+| a peer's CPU, ms a second | 6.51\*, 3.97\*, 4.13 | 4.34\*, 4.16, 4.23 |
+| all peers ready, s | 16.9\*, 15.1\*, 12.2 | 18.0\*, 11.6, 12.3 |
+| the largest peer, MiB | 6.5, 6.2, 7.4 | 6.8, 6.3, 7.5 |
+
+The median p99 is the same, but the runs differ by more than the 5% that was allowed, so they cannot exclude a loss of that size. A datagram between holders gains only a few virtual calls.
+
+`tests/end_to_end/test_members.py` expels one of 7 real peers, and then an invite of five, under checked load. With the earlier overlap of 3.5 s, all five had handed over and were shut out when the command returned, and 558 of 558 searches were complete.
+
+`fuzz-members` ran 1.4 million inputs without a finding.
+
+**Not measured.** Anything among 60,000 peers. By arithmetic, closing such a network makes an order of 1 MB, which takes 2 MB at every peer and will not spread within the overlap.
+The peer that drafts an expulsion holds 5 to 10 MB of sightings for a moment.
