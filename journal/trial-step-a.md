@@ -24,3 +24,30 @@ Its refusals account for about all the searches that failed, and most of the pub
 As on [200 machines](two-hundred-machines.md), the heal cost more than the cut.
 
 The vocabulary grew from 1,210 words to 5,228 meanwhile, since so small a collection nearly triples in one run.
+
+## The second run, at `ffb5ab6`: missed, and worse for publishes
+
+We took the door for the cause, and let it begin to shed at a queue of 3 ms in place of 0.4. This build also has members' keys, and neither moves ranges nor samples loads anew after an outage.
+
+| | calm | faulty |
+| --- | --- | --- |
+| searches complete | 100% | 99.69% |
+| their p50 and p99, ms | 8.2, 43 | 32, 486 |
+| publishes acknowledged | 99.98%, with a p99 of 6.5 s | 73.96% |
+| a peer's second: CPU in ms, datagrams | 5.1, 56 | 8.3, 100 |
+| of those, sent again (first run) | 1.3 (0.2) | 11.0 (3.1) |
+| hubs' shares not wholly saved (first run) | 19% (15%) | 51% (16%) |
+| cores busy | 51% | 75% |
+| busiest over mean: CPU, lookups, postings | 1.73, 1.63, 1.65 | 2.60, 6.32, 1.93 |
+
+No answer was wrong, and the copies were back after 29 s. **The guess was wrong.** Now almost nothing was refused, and publishes ran out of their 10 s instead: a third of them in the 10 s in which the
+cut began, and about half for 40 s after the heal. The early refusals had been keeping the network out of that state. Each build ran once, so chance may have a share in the difference.
+
+What we suspect, from the counters and from reading, and have not tested:
+
+- A share that a hub does not save is written directly, at many times the cost, which makes the next hubs late. The excess of resent datagrams points the same way.
+- Under pressure a hub waits for up to 10 s, even for a first holder that is cut off, and that is all of a publish's time.
+- The 10 s after the load starts were slow in both runs, with no fault at all. Splits of the hot words are the likely work there, and they go on through the faulty half.
+
+At a mean of half the cores, this computer has little to spare for any of them. Neither run had the datagrams by method, since the generator summed them up. It now keeps them.
+Step b waits for this.

@@ -57,6 +57,8 @@ def test_three_machines_run_every_step_unattended(tmp_path):
     assert len(datagrams) == parts["faulty"]["peers"] > 0
     total = parts["faulty"]["metric_sums"]["mosaic_datagrams_sent_total"]
     assert sum(map(float, datagrams)) == pytest.approx(total, rel=0.01)
+    by_method = [count for name, count in parts["faulty"]["metric_sums"].items() if '{method="' in name]
+    assert sum(by_method) == total
 
 
 @pytest.fixture

@@ -25,7 +25,12 @@ Task<> read_metrics_of(app::HttpLoop& http, Address peer, app::SteadyClock::time
   for (std::string line; std::getline(lines, line);) {
     const std::string name = line.substr(0, line.find_first_of("{ "));
     if (!name.empty() && name != "#" && !name.ends_with("_bucket")) {
-      usage[name] += std::strtod(line.c_str() + (line.rfind(' ') + 1), nullptr);
+      const double value = std::strtod(line.c_str() + (line.rfind(' ') + 1), nullptr);
+      usage[name] += value;
+      // Its labels tell which work has grown, and its sum tells nothing new.
+      if (name == "mosaic_method_datagrams_sent_total") {
+        usage[line.substr(0, line.rfind(' '))] = value;
+      }
     }
   }
 }
@@ -142,7 +147,7 @@ void record_usage(const std::map<std::string, PeerUsage>& before, const std::map
     PeerUsage usage = last->second;
     bool restarted = false;
     for (const auto& [metric, value] : first) {
-      if (metric.ends_with("_total")) {
+      if (metric.substr(0, metric.find('{')).ends_with("_total")) {
         usage[metric] -= value;
         restarted |= usage[metric] < 0;
       }
