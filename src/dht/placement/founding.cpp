@@ -108,6 +108,19 @@ Task<std::vector<PeerInfo>> call_roster(Context& context, size_t wanted) {
   co_return roster;
 }
 
+// Gossip may have met enough newcomers without ever calling the peers of a network that exists. A peer without a
+// lineage follows that of any who answers it.
+Task<> call_absent_contacts(Context& context, const std::vector<PeerInfo>& roster) {
+  std::vector<transport::Contact> absent;
+  for (const Address contact : context.options.contacts) {
+    if (std::ranges::count(roster, contact, &PeerInfo::address) == 0) {
+      absent.push_back({contact});
+    }
+  }
+  co_await gather<wire::Offer>(context, std::move(absent), method::kOffer, {}, kTellTimeout,
+                               [](const std::vector<wire::Offer>& /*so_far*/) { return false; });
+}
+
 // The file is a checksum and then the peers.
 Task<bool> save_roster(Disk& disk, const std::vector<PeerInfo>& roster) {
   wire::DiskSet peers;
@@ -135,11 +148,15 @@ Task<> found_with(Context& context, Replicas& replicas, OpenLevel& level, std::v
   Disk& disk = context.runtime.disk;
   const size_t wanted = std::max(context.options.founding_peers, kMinCopies);
   const auto may_found = [&] {
-    return context.options.founding_peers > 0 && !context.directory.has_routes() && replicas.all().empty();
+    return context.options.founding_peers > 0 && !context.directory.has_routes() && replicas.all().empty() &&
+           replicas.lineage().digest() == 0;
   };
   while (roster.empty()) {
     if (may_found() && context.directory.peer_count() >= wanted) {
       roster = co_await call_roster(context, wanted);
+    }
+    if (!roster.empty()) {
+      co_await call_absent_contacts(context, roster);
     }
     if (!may_found()) {
       co_return;

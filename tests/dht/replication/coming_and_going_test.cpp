@@ -139,6 +139,21 @@ TEST(Founding, WaitsForPeersThatAnswer) {
   network.put_many(20);
 }
 
+TEST(Founding, WaitsForAFarContactThatMayHaveANetwork) {
+  TestNetwork network(4);
+  network.put_many(20);
+  TestPeer& founder = network.add(3);
+  const Address first_new = founder.host.address();
+  network.world.fabric().set_links([=](Address from, Address to) {
+    return simulated::Link{.delay = (from < first_new) == (to < first_new) ? 100us : 200ms};
+  });
+  network.add();
+  network.add();
+  network.world.run_for(10s);
+  EXPECT_EQ(founder.dht().directory().peer_count(), 7);
+  network.expect_nothing_lost();
+}
+
 TEST(OldCopies, LeaveAWitnessThatIsTooFullToHoldAgain) {
   TestNetwork network(4);
   network.put_many(50);
