@@ -14,6 +14,7 @@
 #include "app/peer/commands.h"
 #include "dht/directory/copy_counter.h"
 #include "index/vocabulary/vocabulary_file.h"
+#include "tests/app/peer/absent_network.h"
 #include "tests/dht/routing/routing_network.h"
 #include "tools/load/copy_set_file.h"
 #include "transport/routes.h"
@@ -62,27 +63,15 @@ std::string make_vocabulary(const std::filesystem::path& copy_set) {
 class FullTables {
  public:
   FullTables() : sessions_(network_.world().host(network_.add()).clock()) {
-    Random& random = network_.world().random();
-    std::vector<dht::PeerInfo> absent(kPeers);
-    for (size_t made = 0; dht::PeerInfo & peer : absent) {
-      const auto machine = static_cast<uint32_t>(made++ / kPeersOnAMachine);
-      peer = {dht::PeerId{random()}, transport::Incarnation{random()}, network_.world().new_address(), machine};
-      routes_.heard_from(peer.contact());
-      dht::testing::introduce(peer, network_[0].directory);
+    app::testing::AbsentNetwork absent(network_[0].directory, network_.world().random(), kPeers, kPeersOnAMachine);
+    for (size_t peer = 0; peer < kPeers; ++peer) {
+      routes_.heard_from(absent.info(peer).contact());
+      sessions_.next_to(absent.info(peer).incarnation);
+      absent.declare(peer, {});
       pass_on_news();
     }
-    for (const dht::PeerInfo& peer : absent) {
-      sessions_.next_to(peer.incarnation);
-    }
-    std::deque<dht::Range> ranges{dht::Range{}};
-    for (; ranges.size() < 2 * kPeers; ranges.pop_front()) {
-      ranges.push_back(ranges.front().lower_half());
-      ranges.push_back(ranges.front().upper_half());
-    }
-    size_t next = 0;
-    const auto holder = [&] { return absent[next++ % kPeers]; };
-    for (const dht::Range range : ranges) {
-      network_[0].directory.learn({range, 1, {holder(), holder(), holder(), holder()}});
+    for (size_t range = 0; range < absent.ranges(); ++range) {
+      absent.assign(range, absent.team_of(range));
       pass_on_news();
     }
     check(network_[0].directory.peer_count() > kPeers, "the directory lists every peer");
