@@ -27,7 +27,8 @@ def test_the_unpacked_package_publishes_and_finds_a_picture(tmp_path, monkeypatc
     program = tmp_path / "usr/bin/mosaic"
     needed = subprocess.check_output(["readelf", "--dynamic", program], text=True)
     libraries = {line.split("[")[1].split(".")[0] for line in needed.splitlines() if "(NEEDED)" in line}
-    assert libraries <= {"libc", "libm", "ld-linux-x86-64"}
+    # Its licence, the LGPL, lets users replace libgcrypt.
+    assert libraries - {"libc", "libm", "ld-linux-x86-64"} == {"libgcrypt"}
 
     monkeypatch.setattr(local_network, "PROGRAM", program)
     monkeypatch.setenv("PYTHONPATH", str(tmp_path / "usr/lib/python3/dist-packages"))
