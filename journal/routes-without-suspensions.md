@@ -44,6 +44,7 @@ A peer that has declared itself slow is now spared, which leaves 1.14. The rest 
 Nothing now moves for balance during a mass outage. Hot ranges still gain holders, and full peers are still relieved.
 Words do not split in an outage either, and that used to last 90 s however soon the peers were back. Among 3,000 peers whose hot words kept moving, the busiest had 4.6 times the mean's lookups over that time, which we put down to this.
 So an outage now ends 20 s after the peers return.
+**That did not help.** The next such run, which had many other changes too, had 6.3 times the mean, and no more postings handed over. The pause in moves may be to blame. We would next allow moves for reads that are higher than an outage can explain.
 
 On 120 real peers (`bench/outages tenth`, one run), all 905 searches and 128 publishes from the cut on succeeded. Search p99 was 19 ms before, 18 during the cut, and 21 in the 15 s after it.
 

@@ -77,4 +77,12 @@ A needless mark costs that, and a missed one can lose writes after a restore. So
 
 ## Memory
 
-MEMORY
+`bench/store/whole_peer.py` with synthetic images, 8.1 million postings, and its data in memory. One run each on four cores of a busy machine, in MiB of private memory. **The target of 64 is missed.**
+
+| ranges | empty, at rest | most while it fetched the words | in a bulk load and its tidying | at ten times its share | full, at rest |
+| --- | --- | --- | --- | --- | --- |
+| scattered, as the bench used to deal them | 35.8 | 44.0 | 77.0 | 73.1 | 66.6 |
+| in teams | 32.3 | 81.8 | 66.8 | 68.3 | 60.4 |
+
+[Earlier runs](peer-memory.md), with other images and on a disk, had 21.9 when empty and at most 60.5 at ten times the share. The three new indexes explain about 3 MiB of the rise. The rest was not traced, nor was the peak of 81.8.
+A peer without the large tables took at most 22 for the same words, and then 14.
