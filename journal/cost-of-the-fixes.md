@@ -1,6 +1,6 @@
 # What the fixes cost
 
-`make bench` ran at 9d7d5af and at 865b588 in turn, three times each, on a quiet machine with 32 cores. [The manual](../docs/performance.md#the-standard-benchmark) has the table of the latest run.
+`make bench` ran at 9d7d5af and at 865b588 in turn, three times each, on a quiet machine with 32 cores. [The manual](figures-of-96fc6b6.md#the-standard-benchmark) has the table of the latest run.
 In medians, a search's p99 rose by 8%, its CPU by 22% and its datagrams from 29 to 41. Publishes and recall stayed within the range of the old runs.
 
 The fixes were timed together, so no fix's own share is known from this. [Confirmed reads](bugs/K6-frozen-clock-serves-removed-image.md), switched off and on among 12 local peers,

@@ -4,7 +4,7 @@
 
 Suspension, one retry scheme, one look and cheaper messages were each designed in the simulator or on loopback. The collapse that
 started them, and the p99 that we care about, show only on separate machines. So we ran 40 machines of 60 peers three times as the work
-went on. [Performance](../docs/performance.md#separate-machines) has a later set of runs, at `40330c1`.
+went on. [Performance](figures-of-96fc6b6.md#separate-machines) has a later set of runs, at `40330c1`.
 
 A network needs a seed to be measured within minutes, and the trainer was only an experiment. It became `mosaic load seed`, so that a seed follows
 the peers' own rule when that changes. 0.4.0 got 13,070 words and the new design 951.

@@ -3,7 +3,7 @@
 ## The problem
 
 [Sixty thousand peers collapsed](sixty-thousand-peers.md), and a second try costs most of 1,000 core-hours. So 12,000 peers on 200 machines must first meet
-every target but the p99, with the [same script](unattended-trial.md) and the same faults. [Performance](../docs/performance.md#12000-peers) has the last run, at `40330c1`.
+every target but the p99, with the [same script](unattended-trial.md) and the same faults. [Performance](figures-of-96fc6b6.md#12000-peers) has the last run, at `40330c1`.
 
 ## Three runs
 
