@@ -24,3 +24,17 @@ A successor's holder followed at 60%.
 **Nothing was lost.** The eight successors held exactly the 20,096,100 postings published, 503 images audited at three copies or more, and no answer was wrong. All 500 hard queries found their originals, before and after.
 
 **The p99 is 4.2 times calm, where the target is 2.** The cores were 94% busy, and the copy took 97 s instead of the 50 that its rate allows. With cores to spare, and shallow lookups, [an earlier run](vocabulary-checks.md#a-split-under-churn) went from 12 to 16 ms.
+
+## A copy that yields
+
+`experiments/yielding_handover.diff` lets a long copy rest for 24 times as long as its timer was late, since late timers show that processors are short. One run each:
+
+| | the split takes | p50, p99 calm | p50, p99 splitting | of |
+| --- | --- | --- | --- | --- |
+| **400,000 postings a second** | 97 s | 9.4, 45 ms | 41, 187 ms | the first 55 s |
+| yielding | 415 s | 9.3, 48 ms | 20, 98 ms | the first 150 s, which ended before any holder died |
+
+That run lost nothing either. Afterwards, while the three peers returned with empty disks, 5 of 1,000 searches were not complete.
+
+Yielding came to twice calm only before the kills, and slowed searches for four times as long. Some of that cannot be paced away: a lookup in a moving word reads the word and then its successor.
+At full size, words are always splitting somewhere. If each took four times as long, four times as many searches would need that further round trip. So we kept the fixed rate.
