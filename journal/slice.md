@@ -11,6 +11,11 @@ PYTHONPATH=scripts:bench/vocabulary python3 bench/density/slice.py slice --split
 Its images are made of Gaussian lookalikes of the word's codes, and an edit moves 10 of them as real edits moved theirs. So its recall checks that deep lookups work, and is no estimate of a real search's.
 Each search makes dozens of lookups in the long word, where a real one would make one.
 
+## Four words
+
+With `--lists 4` and no split, 12 peers held lists of 5.0 to 5.8 million postings in 17 GB. All 500 easy and 500 hard queries found their originals, and the lists held exactly the 21,677,700 postings published.
+At 50 searches a second on four cores, all were complete, with a p50 of 8.6 ms and a p99 of 33.
+
 ## Splitting 20 million postings
 
 Twelve peers and the generator shared **four cores** with other programs' work, under 50 searches and 4 publishes a second. Two of the word's holders were killed, and their disks deleted, at 30% of the copy.
