@@ -1,21 +1,30 @@
 """The workload from which `make profile` learns what code is hot. Code that it never reaches is compiled for size."""
 
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 import many_peers
 import standard
 
-from local_network import running_network
+from local_network import Network, running_network
 
-PEERS = 120
+PEERS = 240
 IMAGES = 3 * PEERS
 BULK_IMAGES = 6000
 
 
-def many_light_peers() -> None:
-    with running_network(PEERS, cluster_options=("--machines", 7)) as network:
+@contextmanager
+def light_peers() -> Iterator[Network]:
+    """With teams and hubs, as at full size."""
+    with running_network(PEERS, ("--hubs-from", PEERS // 2), ("--machines", 12)) as network:
         many_peers.populate(network, IMAGES)
-        many_peers.run_load(network, IMAGES, searches=2, publishes=2, seconds=10)
+        yield network
+
+
+def many_light_peers() -> None:
+    with light_peers() as network:
+        many_peers.run_load(network, IMAGES, searches=3, publishes=1, seconds=30)
 
 
 def few_full_peers() -> None:

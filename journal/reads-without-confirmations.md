@@ -95,3 +95,18 @@ Each breaks without any one of its rules. `tests/mutations/proofs.toml` takes th
 | idle: CPU, ms | 0.46, 0.51, 0.44 | 0.62, 0.75, 0.58 |
 | publish p99, s | 1.23, 1.32, 1.25 | 1.19, 1.25, 1.23 |
 | searches that waited for voters | all | none of 10,653 |
+
+`bench/regions.py` with 120 peers, on four cores of a crowded machine. A spell has about 1,000 searches, and all were complete and right.
+
+| search p50 / p99, ms | 96fc6b6 | with proofs | target |
+| --- | --- | --- | --- |
+| three regions | 530 / 710 | 151 / 178, 151 / 158 | 160 |
+| with 0.1% loss | 530 / 750 | 151 / 179, 151 / 179 | 170 |
+
+**So the median is at the floor, and the p99 mostly misses by one near round trip.** We traced two further spells. In each, one word split, and most slow searches fell in the next 0.7 s.
+They learned of the split from a lookup's answer, and so needed a newer far clock, which then left 25 ms late. Most others had a read go to another region.
+Four spells with a frozen vocabulary had p99s of 165 to 185 ms, but three networks shared the cores then, so they neither confirm nor refute that.
+If a retired word kept answering from its list for some seconds, the first clock might do. That needs a new model, and we did not build it.
+
+With `--adapt --churn 100 --publishes 4 --seconds 150`, 24 words split and 8 peers were replaced, which is over fifty times the churn that we plan for. 36 of 5,578 searches waited for voters, and a newcomer's first 7 s
+would explain about half of them. That spell shared the cores too, and its p99 of 1.2 s is unexplained. In another, with 19 splits and no departure, none of 2,759 did.
