@@ -18,7 +18,7 @@ night expects them back in the morning, and would get "skipped" for each.
 A note is saved before its listing. So the flag must outlast the returning file's note, and is cleared only once the listing is live. Otherwise a
 sync that broke off between the two would skip that file ever after.
 
-The texts go to the undo file first, and a withdrawn thumbnail stays in the note. So a wrong deletion can be undone whole.
+The texts go to the undo file first, and a withdrawn thumbnail stays in the note. So a wrong deletion can be undone.
 
 ## Which listings
 
@@ -28,7 +28,14 @@ and whose name no file has. It spares two kinds:
 - The picture of a file that failed or is in doubt. That file may yet take over its texts.
 - A file without a row, while any row is bad. A typing error in the row would otherwise unpublish it.
 
-We did not let every failed file stop all deleting. One picture without features fails each night, and would have stopped it for good.
+At first no failed file stopped the deleting, since one picture without features fails each night. Someone who had not written it then found these:
+
+| what happened | now |
+| --- | --- |
+| A file was renamed and damaged, and its listing went. | An unlisted file that cannot be read stops it, unless it merely has no features. |
+| A subfolder's disk was not mounted, and all its listings went. | An empty or linked subfolder stops it. This needs names that are paths. |
+| `remove --name` of a deleted file succeeded without a tombstone, and the picture returned with its file. | It writes one. |
+| Two folders shared a listing, or two manifests a folder, and one deleted the other's. | Open. A note names one collection. |
 
 ## The limit of a half
 

@@ -86,6 +86,32 @@ def test_a_deleted_row_goes_unless_a_bad_row_may_be_its_own(peer, client, folder
     assert names(client) == ALL[:3]
 
 
+def test_a_deleted_name_that_is_then_removed_stays_away(peer, client, scan, folder):
+    (folder / "1.tif").unlink()
+    peer.run("publish", "f", "--delete")
+    peer.run("remove", "--name", "1.tif")
+    scan("f/1.tif", 1)
+    peer.run("publish", "f")
+    assert names(client) == ALL[1:]
+
+
+@pytest.mark.parametrize("trouble", ["unmounted", "linked", "renamed and damaged"])
+def test_a_file_that_may_only_be_out_of_sight_goes_only_by_force(peer, client, scan, folder, trouble):
+    scan("f/box/deep/5.tif", 5)
+    peer.run("publish", "f")
+    away = (folder / "box").rename("away")
+    if trouble == "unmounted":
+        (folder / "box").mkdir()
+    elif trouble == "linked":
+        (folder / "box").symlink_to(away.absolute())
+    else:
+        (folder / "five.tif").write_bytes((away / "deep/5.tif").read_bytes()[:100])
+    assert "add --force" in peer.run("publish", "f/", "--delete", check=False).stderr
+    assert names(client) == [*ALL, "box/deep/5.tif"]
+    peer.run("publish", "f", "--delete", "--force", check=False)
+    assert names(client) == ALL
+
+
 def test_part_of_a_folder_is_refused(peer, client, folder):
     for part in (["f/1.tif"], ["f/1.tif", "--folder", "f"], ["missing"]):
         assert "whole folders" in peer.run("publish", *part, "--delete", check=False).stderr

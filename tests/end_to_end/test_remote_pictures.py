@@ -100,6 +100,7 @@ def test_no_password_or_signature_is_published_and_no_local_file_is_fetched(peer
     peer.run("publish", site.url.replace("//", "//ann:secret@") + "/1.tif?signature=secret")
     (listing,) = client.listings()
     assert listing.name.startswith(f"{site.url}/1.tif") and "secret" not in listing.name
+    assert "whole URL" in peer.run("publish", listing.name, check=False).stderr
     Path("www/local.link").write_text(Path("www/2.tif").absolute().as_uri())
     assert "cannot be fetched" in peer.run("publish", f"{site.url}/local.link", check=False).stderr
 
@@ -130,7 +131,13 @@ def test_iiif_collections_of_both_versions(peer, client, site):
         ("Brief, verso", "http://e.org/1", "http://e.org/cc0"),
         ("Oak", "", ""),
     ]
-    for broken in ("<html>", "[]", '{"type": 7}', '{"type": "Manifest", "items": [{"images": [{"resource": {}}]}]}'):
+    for broken in (
+        "<html>",
+        '{"type": "Manifest", "items": [{"items": [{"id": "page"}]}]}',
+        "[]",
+        '{"type": 7}',
+        '{"type": "Manifest", "items": [{"images": [{"resource": {}}]}]}',
+    ):
         Path("www/two").write_text(broken)
         done = peer.run(*command, check=False)
         assert done.returncode == 1 and f"{site.url}/two" in done.stderr

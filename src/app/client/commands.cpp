@@ -40,7 +40,7 @@ void exit_unless(bool succeeded) {
 
 // Whoever confirms a large deletion does not mean to bring back all that was removed.
 PublishOptions with_force_for_one_purpose(PublishOptions options) {
-  options.deletes_any_share = options.deletes && std::exchange(options.force, false);
+  options.deletes_despite_doubts = options.deletes && std::exchange(options.force, false);
   return options;
 }
 
@@ -99,9 +99,8 @@ class Commands {
     command.add_flag(
         "--force", options.force,
         "Publish unchanged files too, those that you removed and, without --replace, withdrawn thumbnails");
-    command.add_flag(
-        "--delete", options.deletes,
-        "Remove the folder's listings whose file or row is gone. --force then only allows over half to go");
+    command.add_flag("--delete", options.deletes,
+                     "Remove the folder's listings whose file or row is gone. --force then only overrides its doubts");
     command.add_flag("--dry-run", options.dry_run, "Only show what would be published and removed");
     command.add_flag("--no-thumbnails", options.no_thumbnails,
                      "Send no small copy of the picture, and withdraw earlier ones");

@@ -33,7 +33,7 @@ struct PublishOptions {
   std::set<search::ImageId> earlier_scans;
   bool force = false;
   bool deletes = false;
-  bool deletes_any_share = false;
+  bool deletes_despite_doubts = false;
   bool dry_run = false;
   bool no_thumbnails = false;
   unsigned jobs = kWritesAtATime;

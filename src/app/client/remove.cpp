@@ -9,6 +9,7 @@
 #include "app/client/output.h"
 #include "app/client/sync/advice.h"
 #include "app/client/sync/file_reader.h"
+#include "app/client/sync/notes.h"
 #include "app/client/sync/places.h"
 #include "app/client/sync/remains.h"
 #include "app/shell_word.h"
@@ -125,6 +126,17 @@ Rejected not_listed(const InputFile& file, const Json& counts) {
   return {"not_found", message};
 }
 
+// What --delete has ended would otherwise return with its file.
+void remove_deleted_for_good(PeerClient& peer, const std::string& name) {
+  sync::Survey survey;
+  survey.read_endings(peer, {.name = name});
+  for (const sync::Entry& entry : survey.named(sync::tag_of(name))) {
+    if (entry.ending == sync::Ending::replaced && sync::is_noted_as_gone(peer, entry.key)) {
+      remove_all(peer, {{entry.key.image, {}}}, name);
+    }
+  }
+}
+
 // `if_none` is the failure to report when nothing was listed.
 Json remove_named(PeerClient& peer, const std::string& given, const std::string& if_none) {
   std::map<std::string, size_t> listed{{as_utf8(given), 0}};
@@ -148,6 +160,7 @@ Json remove_named(PeerClient& peer, const std::string& given, const std::string&
     }
   }
   result = found ? result : result_for_old_name(peer, as_utf8(given));
+  remove_deleted_for_good(peer, as_utf8(given));
   if (result.is_null()) {
     throw Rejected("not_found", "nothing was removed: " + if_none + "; `mosaic list` shows your names");
   }

@@ -10,7 +10,8 @@ struct Options {
   bool only_others = false;
   bool only_new = false;
   bool csv = false;
-  unsigned jobs = kSearchesAtATime;
+  // A full network serves searches first, so more would hold up its publishes for as long as the report takes.
+  unsigned jobs = 4;
 };
 
 void report_copies(const PeerOptions& peer, const Options& options);

@@ -16,6 +16,7 @@
 namespace mosaic::app::client {
 namespace {
 
+constexpr std::string_view kHiddenQuery = "?hidden-query-";
 constexpr size_t kMaxBytes = size_t{1} << 30;
 
 // Spreadsheets hold addresses as a browser shows them.
@@ -62,7 +63,8 @@ std::string without_secrets(std::string_view url) {
   const std::string_view scheme = take_until(url, "://");
   std::string_view place = take_until(url, "?");
   place.remove_prefix(place.substr(0, place.find('/')).rfind('@') + 1);
-  return fmt::format("{}://{}{}", scheme, place, url.empty() ? "" : fmt::format("?{:016x}", hash64(url)));
+  return fmt::format("{}://{}{}", scheme, place,
+                     url.empty() ? "" : fmt::format("{}{:016x}", kHiddenQuery, hash64(url)));
 }
 
 Download::Download(const std::filesystem::path& folder) {
@@ -79,6 +81,9 @@ Download::~Download() {
 }
 
 bool Download::fetch(const std::string& url, std::string_view conditions) {
+  if (url.find(kHiddenQuery) != std::string::npos) {
+    throw Rejected("bad_request", "this is a listing's name, whose query is hidden; give the picture's whole URL");
+  }
   std::vector<std::string> command{"curl", "--silent", "--show-error", "--fail", "--location", "--globoff"};
   for (const auto& [option, value] :
        std::initializer_list<std::pair<const char*, std::string>>{{"--proto", "=http,https"},

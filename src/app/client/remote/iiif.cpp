@@ -61,6 +61,10 @@ std::string type_of(const Json& object) { return string_of(first(field(object, {
 
 std::vector<std::string> pictures_on(const Json& canvas) {
   std::vector<std::string> urls;
+  // A page that is only referred to may have any picture.
+  if (std::ranges::any_of(children({&canvas}, {"items"}), [](const Json* page) { return !page->contains("items"); })) {
+    urls.emplace_back();
+  }
   const auto paintings =
       canvas.contains("images") ? children({&canvas}, {"images"}) : children(children({&canvas}, {"items"}), {"items"});
   for (const Json* body : children(paintings, {"body", "resource"})) {

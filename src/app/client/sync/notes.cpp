@@ -16,6 +16,8 @@ Json item_of(const char* kind, std::string key, std::string_view value) {
   return {{"kind", kind}, {"key", std::move(key)}, {"value", to_base64(value)}};
 }
 
+std::string text_of(Key key) { return key.image.text() + search::to_hex(bytes_of(key.name)); }
+
 std::string value_of(const Json& item) { return from_base64(item.at("value").get<std::string>()).value(); }
 
 Json read_page(PeerClient& peer, const char* kind, const Parameter& where) {
@@ -48,6 +50,12 @@ void read_notes(PeerClient& peer, Holdings& into) {
   } while (!after.empty());
 }
 
+bool is_noted_as_gone(PeerClient& peer, Key key) {
+  const Json notes = read_page(peer, kListingKind, {"key", text_of(key)}).at("notes");
+  wire::Note note;
+  return !notes.empty() && note.ParseFromString(value_of(notes.front())) && note.gone();
+}
+
 std::optional<Look> read_look(PeerClient& peer, ImageId image) {
   const Json notes = read_page(peer, kLookKind, {"key", image.text()}).at("notes");
   wire::Look look;
@@ -66,8 +74,7 @@ void NoteBatch::add(Key key, const Note& note) {
   encoded.set_withdrawn(note.is_withdrawn);
   encoded.set_moving(note.is_moving);
   encoded.set_gone(note.is_gone);
-  notes_.push_back(
-      item_of(kListingKind, key.image.text() + search::to_hex(bytes_of(key.name)), encoded.SerializeAsString()));
+  notes_.push_back(item_of(kListingKind, text_of(key), encoded.SerializeAsString()));
 }
 
 void NoteBatch::add(ImageId image, const Look& look) {

@@ -8,6 +8,7 @@
 namespace mosaic::app::client::sync {
 
 void read_notes(PeerClient& peer, Holdings& into);
+bool is_noted_as_gone(PeerClient& peer, Key key);
 std::optional<Look> read_look(PeerClient& peer, ImageId image);
 
 class NoteBatch {

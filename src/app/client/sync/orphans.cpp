@@ -39,6 +39,31 @@ void require_ordinary_loss(const Selection::WholeFolder& folder, size_t orphans,
   }
 }
 
+// A picture without features fails at every sync, and can never have been listed.
+void require_all_files_known(const Selection& selection, const Holdings& holdings) {
+  for (size_t position = 0; position < selection.files.size(); ++position) {
+    const File& file = selection.files[position];
+    const bool has_listing = std::ranges::any_of(holdings.named(tag_of(file.name)), &Entry::is_live);
+    if (file.pages.empty() && !file.is_blank && !selection.inputs[position].optional && !has_listing) {
+      refuse(fmt::format("{} cannot be read, and may be a missing picture under a new name. If it is not, add --force",
+                         selection.inputs[position].path.string()));
+    }
+  }
+}
+
+// A disk that is not mounted leaves an empty folder, and links to folders are not followed.
+void require_subfolders_read(const std::filesystem::path& folder, const std::filesystem::path& file) {
+  namespace fs = std::filesystem;
+  fs::path part = folder;
+  for (const fs::path& name : file.lexically_relative(fs::absolute(folder).lexically_normal()).parent_path()) {
+    part /= name;
+    if (fs::is_symlink(part) || (fs::is_directory(part) && fs::is_empty(part))) {
+      refuse(fmt::format("{} is empty or a link, so its disk may only be away. If its files are gone, add --force",
+                         part.string()));
+    }
+  }
+}
+
 // False if someone else has changed it. The note comes first, so that a file that returns is published again.
 bool end(PeerClient& peer, Survey& survey, const Entry& orphan) {
   survey.read_record_again(peer, orphan.key.image);
@@ -95,7 +120,14 @@ void settle_orphans(const Selection& selection, const Plan& plan, Survey& survey
     return;
   }
   for (const auto& [collection, folder] : folders) {
-    require_ordinary_loss(folder, lost[collection], lost[collection] + kept[collection], options.deletes_any_share);
+    require_ordinary_loss(folder, lost[collection], lost[collection] + kept[collection],
+                          options.deletes_despite_doubts);
+  }
+  if (!orphans.empty() && !options.deletes_despite_doubts) {
+    require_all_files_known(selection, holdings);
+    for (const Entry* orphan : orphans) {
+      require_subfolders_read(folders.at(orphan->note->collection).path, selection.undo_row_for(*orphan).file);
+    }
   }
   if (!texts.empty() && !options.dry_run) {
     save_undo_file(texts);

@@ -44,6 +44,8 @@ struct File {
   bool is_compressed = false;
   // None if it was not read.
   std::vector<Page> pages;
+  // It was read, and has no features.
+  bool is_blank = false;
   // What earlier versions took for further pages.
   std::vector<ImageId> dropped_pages;
   // What stood for all its pages, before each was an image.

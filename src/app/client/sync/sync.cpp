@@ -75,15 +75,24 @@ class Sync {
     scout_.emplace(selection_, run_, holdings, survey_, looks_, workers_);
   }
 
+  bool explore(BatchWorker& worker, size_t position) {
+    try {
+      if (InputFile& input = selection_.inputs[position]; is_url(input.path.native())) {
+        input.copy = fetcher_.refresh(input.path, worker.extractors);
+      }
+      return scout_->explore(worker, position);
+    } catch (const Rejected& rejected) {
+      selection_.files[position].is_blank = rejected.code == "no_features";
+      throw;
+    }
+  }
+
   // No other file can change what becomes of a stranger, so that is published at once. The rest wait for the plan.
   Json take_file(BatchWorker& worker, size_t position) {
     File& file = selection_.files[position];
     file.must_be_sent = run_.is_vouched_for();
     file.has_failed = true;
-    if (InputFile& input = selection_.inputs[position]; is_url(input.path.native())) {
-      input.copy = fetcher_.refresh(input.path, worker.extractors);
-    }
-    const bool is_stranger = scout_->explore(worker, position);
+    const bool is_stranger = explore(worker, position);
     file.has_failed = false;
     if (!is_stranger) {
       scout_->put_aside(position);
