@@ -31,3 +31,18 @@ Each rule is a row in `verdict_test.cpp` or `plan_test.cpp`. Mending the promise
 - **It made nothing smaller.** `src/dht` had 17,943 lines before it and 18,102 after. Four files went and eleven came, each with its header.
 - `Confirmer`, `Proposer`, `Loads`, `LatencyModel`, `Detours`, `Links`, `PeerTable` and the auditor still keep their own records. They answer other questions, such as whom to ask first, and none of them suspends anybody.
 - It was meant to change no decision, with replayed seeds as the proof. No record of that comparison survives, so we do not claim it.
+
+## Which excuses are missed
+
+Twelve excuses were given a switch in a scratch build, and all were turned off together. In the time that we had, 20 of the stress rows and 59 tests of whole networks ended. Three failed.
+
+| test | misses |
+| --- | --- |
+| `Suspension.AStallOfAllExcuses…` | `is_common_stall` |
+| `Suspension.TwoHoldersBehindOneBadLine…` | `is_shown_late` |
+| `SixPeers.TenTimesCapacity`, with a goodput of 76% for 80 | not traced |
+
+Two were then deleted. A returning peer forgot its strikes for batches, which last no longer than the shortest probation anyway. And a suspended holder could return unproven while all others stalled, which adds epochs when they cost most.
+
+Eight stay, since the run was incomplete, had no real peers, and leaves one failure unexplained: the doubts of a new and of an idle peer, the accused's own strikes, `is_calm`, `can_wait`, `return_together`, `no_worse_than` and `report_silent_suspended`.
+`return_together` is the likeliest to go next, since [taking sleepers back](sleepers.md) does the same a little later.

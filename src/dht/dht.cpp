@@ -166,7 +166,6 @@ struct Dht::Parts {
       Identity{context.self.id, context.self.address.text()}.save(context.store);
     }
     loads.epoch_changed(replica, earlier);
-    context.neighbours.epoch_changed(replica.me());
     replicator.epoch_changed(replica.config().range);
     detours.epoch_changed();
     filler.epoch_changed(replica, earlier);

@@ -83,14 +83,6 @@ void Neighbours::note_demand(Time now) {
   }
 }
 
-void Neighbours::epoch_changed(const Member* me) {
-  if (me != nullptr && me->role == Role::filling && me->suspensions > 0) {
-    for (auto& [run, known] : all_) {
-      known.batches.clear();
-    }
-  }
-}
-
 wire::Strikes Neighbours::own_strikes(Time now, uint64_t held_to) const {
   wire::Strikes strikes;
   strikes.set_busy(is_busy(now));

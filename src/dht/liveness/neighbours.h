@@ -106,8 +106,6 @@ class Neighbours {
   bool are_flushes_late(Time now) const { return now < flushes_late_until_; }
   // Writes are coming in, or are waiting for a neighbour.
   void note_demand(Time now);
-  // A peer that returns from a suspension takes back its strikes for batches, which were probably its own fault.
-  void epoch_changed(const Member* me);
 
   // `held_to` is this peer's upload limit, if that has lately held it back.
   wire::Strikes own_strikes(Time now, uint64_t held_to) const;

@@ -69,6 +69,7 @@ class Panel {
     return std::min(kDoubtForStall * stall, kMostDoubt);
   }
 
+  // Every pair of serving holders has lately seen a stall, and some pair still has strikes.
   bool all_stall() const {
     const auto serving = holders_.first(config_.count(Role::serving));
     const auto has_strikes = [&](const Member& one) {
@@ -258,8 +259,8 @@ RangeVerdict judge(const Config& config, std::span<const Time> known_since, cons
   const Neighbours& neighbours = evidence.neighbours;
   const Time now = evidence.now;
   const Panel panel(config, evidence);
-  RangeVerdict verdict{.doubt = panel.doubt(), .all_stall = panel.all_stall(), .slack = neighbours.stretch(0s)};
-  verdict.all_are_late = verdict.all_stall || evidence.own_strikes.busy() || neighbours.are_flushes_late(now);
+  RangeVerdict verdict{.doubt = panel.doubt(), .slack = neighbours.stretch(0s)};
+  verdict.all_are_late = panel.all_stall() || evidence.own_strikes.busy() || neighbours.are_flushes_late(now);
   verdict.members.reserve(config.members.size());
   for (size_t place = 0; place < config.members.size(); ++place) {
     const Member& member = config.members[place];

@@ -41,8 +41,6 @@ struct RangeVerdict {
   // How much longer than usual a member must be silent to count as dead. Zero unless the network is congested, all the
   // holders keep stalling, or no write is waiting and a stall is likely.
   Duration doubt{};
-  // Every pair of serving holders has lately seen a stall, and some pair still has strikes.
-  bool all_stall = false;
   // This peer has lately been congested, or all lines or disks stall. Whatever can wait, should.
   bool all_are_late = false;
   // Since any holder was heard.

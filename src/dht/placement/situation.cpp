@@ -121,8 +121,7 @@ bool Situation::may_return(size_t member) const {
   // The peers of one machine return one by one, since it may cope with only some of them.
   const Duration probation = scatter(kProbations.at(std::min<size_t>(out.suspensions - 1, kProbations.size() - 1)), 1,
                                      static_cast<uint64_t>(out.peer.id));
-  const bool is_no_worse = verdict.all_stall && standing.unanswered == 0s;
-  return now - replica.known_since(member) >= probation && (standing.on_time >= probation || is_no_worse);
+  return now - replica.known_since(member) >= probation && standing.on_time >= probation;
 }
 
 ConfigDraft Situation::draft() const {
