@@ -1,4 +1,4 @@
-# A split waits for room in the range that its own list fills (open)
+# A split waits for room in the range that its own list fills
 
 **Found by** the lead, a model, in CI at 8d523e8. `test_a_list_that_fills_its_holders_splits_into_the_peers_that_join[joined_when_full-even]` failed once, and then passed 62 runs of 62 on later commits.
 It is what remains of [an earlier bug](full-network-never-splits-after-peers-join.md).
@@ -20,18 +20,17 @@ The planner adds up the room of all peers, and does not ask where the successors
 
 The plan of the run in CI was not kept, so that run is matched by its figures alone.
 
-**Not fixed.** We tried neither of these.
+**Fix.** A range splits if it is most of what its full first holder has, and three peers have room, but none for all of it. The half without the list then finds other holders as any range does.
+
+**A failed first try** put that rule in the balancer, and the test still failed. We think that the balancer never saw the range: a holder whose store refuses writes is retiring, and the balancer looks only at settled ranges. The rule is now in `Plan`.
+
+We tried neither of these.
 
 - Training again until no successor lies in the word's range. It cannot help a stripe, an imported plan, or a split with more successors than there are ranges. And the holders may fill after the plan is made, so every split would have to pay.
 - Deleting the part of the list that is copied, or copying into the reserve. Both change what keeps postings safe during a handover or on a full disk.
 
-**The way out** is to raise `--max-disk` at the full peers. In one run we restarted them with 60MB. The handover then ended, and publishes were saved.
-
 **Seen on the way.** Just after the 11 stripes had retired, the health said that 29 of 32 ranges lacked room, and two former holders had yet to give their space back. We did not measure how long that lasts.
 
-**Cost.** None, since nothing was changed.
+**Cost.** Up to ten more ranges for each such list. A successor whose key agrees with the list's for those ten bits too would still wait.
 
-**Tests.** `test_a_list_that_fills_its_holders_is_handed_over_though_a_successor_lies_in_its_range` forces it, and failed in 5 runs of 5. Its mark is not strict, since the holders must be full to the end.
-A first version imported the plan as soon as the health called them full, and passed twice. That is at 75% of the limit, and they take postings up to 87.5%.
-The test that failed in CI keeps its limits. It counts as this bug only if the first word's handover is under way, its holders are the only full peers, and one range alone lacks room. The forced test requires the same signs.
-A split that never begins, which is the earlier bug, still fails it.
+**Tests.** `test_a_list_that_fills_its_holders_is_handed_over_though_a_successor_lies_in_its_range` forces it. It had failed in 5 runs of 5, and now passed in 6 of 6 with the same limits. The test that failed in CI has lost its excuse.

@@ -6,13 +6,11 @@ import time
 import pytest
 
 from .images import clustered
-from .marks import open_bug, require, takes_minutes
+from .marks import require, takes_minutes
 from .peers import found, join, running, statuses, sure
 from .test_disks import fill
 from .timing import each, meanwhile, until
 from .vocabularies import FIRST_WORD, file_of, stripe
-
-OWN_RANGE = "split-waits-for-its-own-full-range"
 
 
 def first_word_if_it_alone_lacks_room(peer):
@@ -24,10 +22,6 @@ def first_word_if_it_alone_lacks_room(peer):
         re.match(r"1 of \d+ ranges has fewer than 3 holders with room", why) for why in health["reasons"]
     )
     return word if word and is_one_range and set(health["full"]) == set(word["holders"]) else {}
-
-
-def split_waits_for_its_own_range(peer):
-    return until(lambda: "handover" in first_word_if_it_alone_lacks_room(peer), 15)
 
 
 @takes_minutes(2)
@@ -65,7 +59,7 @@ def test_removals_make_room_if_all_but_two_peers_are_full(site):
     "newcomers", [["20MB"] * 8, ["20MB", "20MB", "60MB", "200MB", "200MB"]], ids=["even", "uneven"]
 )
 @pytest.mark.parametrize("is_full", [True, False], ids=["joined_when_full", "joined_when_empty"])
-def test_a_list_that_fills_its_holders_splits_into_the_peers_that_join(request, site, is_full, newcomers):
+def test_a_list_that_fills_its_holders_splits_into_the_peers_that_join(site, is_full, newcomers):
     """B9, B16. --split-at only makes it certain that the list gets so long. A quick load with no option does too."""
     peer, *_ = site.found(4, "--max-disk", "20MB", "--split-at", 85000)
     count = len(fill(site.peers, 8, 4)) if is_full else 0
@@ -80,13 +74,10 @@ def test_a_list_that_fills_its_holders_splits_into_the_peers_that_join(request, 
     # Four peers hold about 320 images, and a list that is alone on its holders has 500.
     while count < 600 and all(each(is_saved, range(count, count + 4))):
         count += 4
-    if count < 600 and split_waits_for_its_own_range(peer):
-        request.applymarker(open_bug(OWN_RANGE))
     assert count >= 600, [(status["stored"], status["vocabulary"]["words"]) for status in statuses(site.peers)]
 
 
 @takes_minutes(2)
-@open_bug(OWN_RANGE, sometimes=True)
 def test_a_list_that_fills_its_holders_is_handed_over_though_a_successor_lies_in_its_range(site):
     options = ["--max-disk", "20MB", "--freeze-vocabulary"]
     peer, *_ = site.found(4, *options)
@@ -100,7 +91,6 @@ def test_a_list_that_fills_its_holders_is_handed_over_though_a_successor_lies_in
     # So many successors fall into every range.
     sure(lambda: peer.call("POST", "/v1/vocabulary", file_of([stripe(FIRST_WORD, 64)])))
     has_retired = until(lambda: peer.status()["vocabulary"]["words"] > 1, 20)
-    require(has_retired or split_waits_for_its_own_range(peer), "the handover waits for something else")
     assert has_retired
 
 

@@ -17,6 +17,8 @@ struct Candidate {
   bool can_hold = true;
   // It has lately been slow, so it holds only what no other peer can.
   bool slow = false;
+  // If only for a smaller range.
+  bool has_room = can_hold;
 };
 
 // The next epoch's configuration while it is being worked out. It knows nothing of time or the network.

@@ -223,6 +223,12 @@ std::optional<Config> Plan::finish(const Situation& situation, const std::vector
     list_new_runs(*next, survey_);
     remember_former_holders(*next, situation, situation.config().any_suspended() || !dead_.empty());
   }
+  // A range that fills its holders and fits nowhere else stops the writes to all its keys, though most of it may be
+  // one list, and another key that list's successor.
+  const Config& config = situation.config();
+  splits_ = !next && situation.is_filled_by_range && situation.replica.leads() && !draft_.any_filling() &&
+            !config.any_suspended() && std::ranges::none_of(candidates, &Candidate::can_hold) &&
+            std::cmp_greater_equal(std::ranges::count_if(candidates, &Candidate::has_room), kMinCopies);
   return next;
 }
 

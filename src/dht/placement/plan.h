@@ -32,7 +32,7 @@ class Plan {
 
   // Whether a better plan may be had in a moment.
   bool is_premature() const { return is_premature_; }
-  // If so, there is nothing to finish.
+  // If so, there is nothing to finish. Finishing may also find that only a split helps.
   bool splits() const { return splits_; }
   Need need() const { return need_; }
   // Nothing if nothing changes. A search that `has_long_failed` makes do with a second machine that has no room.

@@ -23,6 +23,8 @@ constexpr double kLoadOfUnreliable = 100;
 // A small network survives only as many deaths as its ranges have voters to spare, so each known peer is asked again.
 constexpr Duration kMissingVoterPause = 4s;
 constexpr Duration kLongestRoutinePause = 60s;
+// One list cannot be divided. This leaves it a thousandth of the other keys of its range.
+constexpr int kExtraDepthWhenFull = 10;
 
 wire::Successors halves_of(const Config& config, bool keep_first_holder) {
   wire::Successors halves;
@@ -59,6 +61,8 @@ Situation Reconfigurer::situation(const Replica& replica, const Evidence& eviden
                  .has_mass_outage = peers.has_mass_outage(),
                  .is_leaving = context_.leaving,
                  .network_seconds = context_.network_clock.seconds()};
+  seen.is_filled_by_range = loads_.own().full() && loads_.of(replica).bytes > loads_.own().bytes() / 2 &&
+                            replica.config().range.depth < natural_depth(peers.count()) + kExtraDepthWhenFull;
   if (context_.syncs_fail_since) {
     seen.unsynced = context_.unsynced_for();
     seen.has_earlier_copy = replica.predates_run() && context_.store.bytes_in(replica.config().range) > 0;
@@ -253,6 +257,9 @@ Task<std::optional<wire::Successors>> Reconfigurer::plan(Config config, Wish wis
   const Situation seen = situation(*replica, context_.evidence());
   // The grace has grown if the search has been failing for longer than a restarted peer withholds its room.
   const std::optional<Config> next = plan.finish(seen, candidates, grace > 2 * kSurveyGrace);
+  if (plan.splits()) {
+    co_return halves_of(config, true);
+  }
   if (plan.resigns()) {
     replica->resign();
   }
@@ -287,7 +294,7 @@ Task<std::vector<Candidate>> Reconfigurer::find_candidates(Config config, Survey
     const double noise = static_cast<double>(context_.runtime.random.below(1000)) / 4000;
     const double load = (loads_.share(offer.load()) + (range * (1 / offer.load().capacity()))).largest();
     candidates.push_back({from_wire(offer.peer()), load + noise + (offer.load().unreliable() ? kLoadOfUnreliable : 0),
-                          offer.room_bytes() > bytes, offer.slow()});
+                          offer.room_bytes() > bytes, offer.slow(), offer.room_bytes() > 0});
   }
   co_return candidates;
 }

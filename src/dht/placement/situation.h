@@ -29,6 +29,8 @@ struct Situation {
   bool has_earlier_copy = false;
   // By the NetworkClock.
   int64_t network_seconds = 0;
+  // This peer is full, and most of that is this range, which is wide enough to split for it.
+  bool is_filled_by_range = false;
 
   const Config& config() const { return replica.config(); }
 
