@@ -37,3 +37,11 @@ Two parts of that bought nothing.
 
 - Just after the heal, 15.1 of the 54.7 were requests for loads. Each peer samples 24 others whenever the network has grown by 2%, and it took those that returned for growth. It no longer does in a mass outage.
 - During the cut, 1.9 were second opinions on witnesses, which all time out. Nobody now asks after a peer that is listed as gone.
+
+With the same seed, the 5 s after the heal fell from 54.7 datagrams to 40.6, of which 0.6 ask for loads. In the cut's last 10 s second opinions fell to 0.2, resends from 1.2 to 0.3 and timeouts from 3.1 to 2.6.
+The epochs are as many as before: four for each range that loses a holder. A return that skipped the epoch of filling would be unsafe, as `RETURN_AS_FILLING` in `filling.pml` shows.
+
+## A thin line blamed another holder
+
+In one seed, one of four peers could send only 64 kB a second, and a sound one was suspended in 15 ranges. We think that the slow one, as first holder, always sent it the batch last.
+A batch now goes first to the holder with most strikes, so lateness from the sender's own line cannot gather on one. That is by reading: any change draws other faults for the seed, and no test shows the gain.

@@ -26,6 +26,13 @@ One takes 26 bytes, about a quarter of its posting. Each copy's note says when i
 
 None of these was built.
 
+## Who is part-time
+
+Only its option or its machine's sleep showed it, so a desktop that is shut down each night counted as steady. A peer now also notes each leap of the network's clock by over 4 hours, and is part-time after three in a week.
+[The floor](floor.md) had rejected counting absences, since one long partition would lift it. A peer that is cut off goes on counting, so its clock makes no leap.
+
+`bench/outages night` kills 40 declared part-time peers of 120 at once. In the next 90 s, 1,394 of 1,394 searches were complete, and 203 of 203 publishes saved, in one run.
+
 ## What went wrong on the way
 
 - **Among 12 peers it first cost 1.59 times.** The balancer took the sleeper for a newcomer, and gave it other ranges before its own came back. It now counts as unreliable until then.

@@ -56,5 +56,5 @@ The second run had saved only 65 of 153 publishes before the loss, and was not h
 
 ## What is left
 
-- A peer is part-time only by its option or its sleep. One that is shut down each night has no record that shows it.
+- A peer that is shut down each night is [known as part-time](sleepers.md#who-is-part-time) only from its third morning.
 - If two of three regions have only part-time peers, the night wins, and the third region has the majority.

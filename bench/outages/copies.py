@@ -23,8 +23,8 @@ def doze(stage: Stage, *, says_so: bool) -> None:
     option = f"--part-time={str(says_so).lower()}"
     for sleeper in sleepers:
         restart(stage, [sleeper], 2, option)
-    # Hot words split under the first searches, and ranges move.
-    stage.play([Phase("calm", 90)], others)
+    # Hot words split under the first searches, and ranges move. The second phase shows what is left of that.
+    stage.play([Phase("warming up", 150), Phase("calm", 60)], others)
     held = sum(one["bytes"] for one in stage.ranges() for sleeper in sleepers if sleeper.address in one["serving"])
     counts = [-total(copied, stage.peers)]
 
@@ -37,7 +37,7 @@ def doze(stage: Stage, *, says_so: bool) -> None:
     phases = [
         Phase("they go off", 13 * len(sleepers), go_off, searches=0.999),
         Phase("night", 120, searches=0.999, publishes=0.999),
-        Phase("morning", 120, lambda: stage.start(sleepers, option), searches=0.999, publishes=0.999),
+        Phase("morning", 90, lambda: stage.start(sleepers, option), searches=0.999, publishes=0.999),
     ]
     stage.play(phases, others)
     # What they missed is theirs too.
