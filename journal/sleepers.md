@@ -26,6 +26,23 @@ One takes 26 bytes, about a quarter of its posting. Each copy's note says when i
 
 None of these was built.
 
+## Measured
+
+`bench/outages doze` on 120 real peers under load, one run each. Eight peers go off 13 s apart, and return 2 to 4 minutes later. "Copied" is all that any peer received, moves for balance included.
+
+| images | build | the sleepers held, MB | copied | ratio | afterwards they held | of which they fetched |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1,500 | without the rule | 26.0 | 59.4 | 2.28 | 1.4 | 1.3 |
+| 1,500 | its first version | 23.6 | 41.6 | 1.76 | 26.8 | 6.2 |
+| 8,000 | with the fixes below | 135.1 | 195.6 | 1.45 | 111.5 | 27.7 |
+| 8,000 | the same, after 210 s of load instead of 90 | 132.8 | 180.0 | **1.36** | 129.5 | 8.4 |
+| 8,000 | with the fixes, but not part-time | 100.5 | 258.4 | 2.57 | 106.8 | 18.1 |
+
+**The target of 1.2 is missed on real peers.** Part of the excess is not the sleepers': the fourth run copied 20 MB in the calm minute before, and 18 MB during the night. No run without sleepers was made to subtract.
+In the simulator, with no searches, one sleeper among 12 or 120 peers costs under 1.2 times. No sleep of hours was run on real peers.
+
+The last row is a team that was dissolved after 70 s. Waiting longer for every silent peer would slow the mending of teams after a machine is lost.
+
 ## Who is part-time
 
 Only its option or its machine's sleep showed it, so a desktop that is shut down each night counted as steady. A peer now also notes each leap of the network's clock by over 4 hours, and is part-time after three in a week.
