@@ -301,6 +301,13 @@ It read the later ones as they came.
 | `test_raw_files.py` | A raw file with a preview is read, and one without is still refused | as strict |
 | `DistantFill.*` | The filler must have every entry before it serves | stricter: the mutation `unanswered-page-skipped` passed them, since a later comparison fetched the page |
 | `AClosingMarkCountsForOneOpening` | It also restarts after the opening's checkpoint | stricter: `mark-counts-twice` passed it, since a second log voids a mark too |
+| `DroppedHolderKeepsItsDataWhileItIsListed`, `test_bad_machine_of_two.py` | one more step; no longer expected failures | stricter |
+| tests of tombstones and old copies | Deletions are kept for a day. One test waits that long, and the others set their stores to the former hour | as strict, though only the store's own test runs with the default |
+| two tests of `CopyCounter` | They asserted that counts lag. `AgreesWithAFreshCountThroughRandomChanges` replaces them | stricter |
+| `ALargeNetworkBearsShorterQueues` | Its queue is 10 ms, not 3 | it follows a threshold that rose, and a new test requires 2 ms to shed nothing |
+| `AHitCountsByHowFarItStandsOutFromTheLast` | Its second faint hit is of another image | as strict. The old case now earns a vote, and has its own test |
+| the page's keyboard test | One more Tab | as strict |
+| `test_crowded_pictures.py` | The squatter is an extra client, and no holder is killed to make room | as strict on its subject; it no longer runs beside a death |
 
 The reader changed these two itself, and another model reviewed that.
 

@@ -45,7 +45,7 @@ None lost a write or gave a wrong answer. A seed replays only on its commit.
 | seeds | commit | report | cause |
 | --- | --- | --- | --- |
 | 5003053, and five of 5008001 to 5008115, `--wide freeze --uneven` | 073ab643, ba4e4cc2 | a peer keeps a removed record | The check came too early. That peer was suspended beside four serving holders. With that counted as unsettled, 5003053 kept its trace and passed 8 s later |
-| 5009047, 5012027, 5015695, uneven | ba4e4cc2, 21c7121d, 9e9f6922 | a publish takes over 5 s | The slow machine had four of seven votes, which is a known issue |
+| 5009047, 5012027, 5015695, 5019293, uneven | ba4e4cc2, 21c7121d, 9e9f6922, 550f7d46 | a publish takes over 5 s | The slow machine ran most of the peers, which is a known issue |
 | 5013034, `--wide freeze --uneven` | 21c7121d | the same | The slow peer held every range, apparently as the only one on a second machine. Such a holder stays by design |
 | 5009180, `--uneven` | ba4e4cc2 | the same | Syncs of up to 580 ms got nobody suspended |
 | 5006354 | 073ab643 | the same | Of four peers, a healthy one was suspended beside a thin line. The slow one then could not be |
