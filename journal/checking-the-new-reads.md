@@ -34,7 +34,7 @@ A starved or newly started peer confirms every search, and would pass any freeze
 | A search waited beyond its deadline for a slow machine's clock, and a recheck gave up before the holder's voters did | seeds 5001244, 5004176 and 5004205 | both fixed by their author |
 | [A restore in a busy network reports too few listings](bugs/restore-counts-only-the-last-try.md) | a flaky test, starved on purpose | open; the data is right |
 | No test of a fill noticed a skipped page, and none a closing mark that counts twice | mutations | [tests tightened](changed-tests.md#from-7690c5c-on) |
-| No test of members noticed an old key that still opens, or that two sides' keys make no third | mutations | handed to their author |
+| No test of members noticed an old key that still opens, or that two sides' keys make no third | mutations | their author added tests |
 
 Reading the fills, the trust in a cleanly stopped peer and the levels found nothing. Reading the blocks found that a page of blocked publishers could hide a later one from a search, which its author fixed.
 
@@ -45,7 +45,7 @@ None lost a write or gave a wrong answer. A seed replays only on its commit.
 | seeds | commit | report | cause |
 | --- | --- | --- | --- |
 | 5003053, and five of 5008001 to 5008115, `--wide freeze --uneven` | 073ab643, ba4e4cc2 | a peer keeps a removed record | The check came too early. That peer was suspended beside four serving holders. With that counted as unsettled, 5003053 kept its trace and passed 8 s later |
-| 5009047, 5012027, 5015695, 5019293, uneven | ba4e4cc2, 21c7121d, 9e9f6922, 550f7d46 | a publish takes over 5 s | The slow machine ran most of the peers, which is a known issue |
+| 5009047, 5012027, 5015695, 5019293, 5023922, uneven | ba4e4cc2, 21c7121d, 9e9f6922, 550f7d46, ffb5ab63 | a publish takes over 5 s | The slow machine ran most of the peers, which is a known issue. In the last two, healthy holders were suspended |
 | 5013034, `--wide freeze --uneven` | 21c7121d | the same | The slow peer held every range, apparently as the only one on a second machine. Such a holder stays by design |
 | 5009180, `--uneven` | ba4e4cc2 | the same | Syncs of up to 580 ms got nobody suspended |
 | 5006354 | 073ab643 | the same | Of four peers, a healthy one was suspended beside a thin line. The slow one then could not be |
@@ -70,3 +70,28 @@ The machine was shared, with a load of 100 to 150 on 32 cores. Real peers had fi
 | `run --partitions --disks`, all 37 faults | 5 | 21c7121d | 5030 | 43,283 | 12,851 | kept |
 | `regions` | 24 | 21c7121d | 5031 | 20,135 | 5,786 | kept |
 | `stewards` | 100 | 9e9f6922 | 5050 | 5,623 | 1,404 | kept |
+| `run --wide`, eleven faults | 104 | 9e9f6922 | 5060 | 36,216 | 9,502 | kept. It was stopped after the read-back, so the final clean-up has no verdict |
+| `run --together`, upgraded from 96fc6b6, eight faults | 12 | 550f7d46 | 5061 | 6,213 | 1,785 | kept |
+| `run --wide`, four faults of deaths and `recover` | 16 | e6f4d5b4 | 5073 | 11,626 | 2,401 | kept |
+| `regions` | 24 | ffb5ab63 | 5070 | 17,655 | 4,948 | kept |
+| `stewards` | 9 | ffb5ab63 | 5071 | 3,602 | 1,044 | kept |
+| `upgrades` | 7 | ffb5ab63 | 5072 | 2,917 | 567 | kept |
+
+The simulator ran 6,758 new seeds from 5,000,001 on, short of the 10,000 that were wanted, with 2.8 million acknowledged writes.
+Batches that were cut short are not counted, though four of the failures above are from them. From 9e9f6922 on I left out most seeds of 100 peers, which held up the rest.
+
+| commit | plain | `--uneven` | `--wide`, some uneven too | failed |
+| --- | --- | --- | --- | --- |
+| 073ab643 | 971 | 231 | 473 | 7 |
+| ba4e4cc2 | 0 | 0 | 115 | 6 |
+| 21c7121d | 401 | 0 | 198 | 2 |
+| 9e9f6922 | 1,371 | 150 | 162 | 1 |
+| 550f7d46 | 901 | 100 | 112 | 1 |
+| e6f4d5b4 | 235 | 0 | 16 | 0 |
+| ffb5ab63 | 1,057 | 125 | 140 | 1 |
+
+All 65 model checks passed at 073ab643, and all 70 at ffb5ab63.
+
+Each of the 104 mutations that were added up to ffb5ab63 ran once it had landed, against the tests of its own area. Four went unnoticed until tests were tightened or added. Now 103 are noticed, and the other is marked as redundant.
+
+Not run: the older mutations, the sanitizers, and `recover` among over 512 peers, whose new local muster I only read.
