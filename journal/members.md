@@ -79,7 +79,17 @@ The median p99 is the same, but the runs differ by more than the 5% that was all
 
 `tests/end_to_end/test_members.py` expels one of 7 real peers, and then an invite of five, under checked load. With the earlier overlap of 3.5 s, all five had handed over and were shut out when the command returned, and 558 of 558 searches were complete.
 
+`bench/store/whole_peer.py --seconds 30` ran once before and once after, on 3 busy cores. It had random descriptors in place of photographs, so its figures do not compare with the 55 to 61 MiB above.
+Other changes lie between the two builds too. **Both exceed 64 MiB.**
+
+| most private MiB | before | after |
+| --- | --- | --- |
+| bulk load | 64.1 | 66.9 |
+| tidying | 74.7 | 75.0 |
+| ten times its share | 71.1 | 70.6 |
+| restarted | 58.2 | 63.9 |
+
 `fuzz-members` ran 1.4 million inputs without a finding.
 
-**Not measured.** Anything among 60,000 peers. By arithmetic, closing such a network makes an order of 1 MB, which takes 2 MB at every peer and will not spread within the overlap.
+**Not measured.** An expulsion among 60,000 peers. By arithmetic, closing such a network makes an order of 1 MB, which takes 2 MB at every peer and will not spread within the overlap.
 The peer that drafts an expulsion holds 5 to 10 MB of sightings for a moment.
