@@ -7,7 +7,7 @@
 | flood | what happens |
 | --- | --- |
 | searches, `overload_10 --seconds 12` | 17 searches complete in the first 3 s. From the fifth second about 205 a second do, of a peak of 218. The whole flood keeps 71%. |
-| publishes, `publish_flood` | About 720 get in within a second, which is 6 s of work. Some miss their deadline, and holders on the busiest machines are suspended. Service is back 5 s or a little more after the end. |
+| publishes, `publish_flood` | One at each peer gets in within a second, which is 3 s of work. Many miss their deadline, and holders on the busiest machines are suspended. Four seeds kept 52 to 108% of the peak, and service was back after 5.5 to 7.6 s. |
 
 **Cause.** At ten times capacity a peer gets only three or four requests a second, so it cannot tell its first ones from chance. Whatever tells it of the others must cross the queues that they have made.
 

@@ -10,8 +10,11 @@ using Seconds = std::chrono::duration<double>;
 
 // Among more peers than this, a search waits for the worst of ever more queues, and their mean varies less by chance.
 constexpr double kFewPeers = 128;
-// Peers that share cores reach 1 ms with a third of them idle, since each search wakes a hundred at once.
-constexpr Duration kShortestBearable = 3ms;
+// In the largest networks. Peers that share cores reach 1 ms with a third of them idle. Hubs are late by then, so work
+// that can wait does, but nobody is refused yet.
+constexpr Duration kShortestNotable = 400us;
+constexpr Duration kShortestBearable = 1500us;
+constexpr Duration kShortestForSearches = 6ms;
 constexpr int kSearchesBearTimes = 2;
 constexpr double kMostExcess = 6;
 constexpr Duration kSignsHold = 500ms;
@@ -47,17 +50,21 @@ double excess(Duration queue, Duration bearable) {
 
 Duration times(double factor, Duration length) { return std::chrono::duration_cast<Duration>(factor * length); }
 
+Duration queue_for(size_t peers, Duration shortest) {
+  const double share = std::pow(kFewPeers / static_cast<double>(peers), 2);
+  return std::clamp(times(share, Pressure::kLongestBearable), shortest, Pressure::kLongestBearable);
+}
+
 }  // namespace
 
 void Pressure::set_peer_count(size_t peers) {
   peers_ = std::max<size_t>(peers, 1);
-  const double share = std::pow(kFewPeers / static_cast<double>(peers_), 2);
-  bearable_ = std::clamp(times(share, kLongestBearable), kShortestBearable, kLongestBearable);
+  bearable_ = queue_for(peers_, kShortestBearable);
 }
 
 double Pressure::excess_for_searches(Duration queue) const {
   const double doubt = std::max(1 - (lasting_.on_publishes / kHasLasted), 0.0);
-  const double over = excess(queue, kSearchesBearTimes * bearable_);
+  const double over = excess(queue, std::max(kSearchesBearTimes * bearable_, kShortestForSearches));
   return over < 0 ? over : std::max(over - (doubt * kExcessByChance), 0.0);
 }
 
@@ -69,7 +76,8 @@ double Pressure::on_publishes(Lasting lasting, Duration queue) const {
 Pressure::Lasting Pressure::after(Lasting before, Signs signs, Duration length) const {
   const double seconds = Seconds(length).count();
   const double publishes = before.on_publishes + (kPublishGain * excess(signs.queue, bearable_) * seconds);
-  const bool is_pressed = on_publishes({.on_publishes = publishes}, signs.queue) > 0;
+  const bool is_pressed =
+      on_publishes({.on_publishes = publishes}, signs.queue) > 0 || signs.queue > queue_for(peers_, kShortestNotable);
   const double background =
       before.on_background + ((is_pressed || signs.is_congested ? kBackgroundRises : -kBackgroundFalls) * seconds);
   const double strain = before.strain + ((is_pressed ? kStrainRises : -kStrainFalls) * seconds);

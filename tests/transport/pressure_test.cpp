@@ -74,10 +74,12 @@ TEST_F(PressureTest, ALargeNetworkBearsShorterQueues) {
   EXPECT_TRUE(pressure.has_lasted());
 }
 
-TEST_F(PressureTest, TheQueuesOfCoresThatAreHalfIdleShedNothingAtAnySize) {
+TEST_F(PressureTest, TheQueuesOfCoresThatAreHalfIdleHoldBackOnlyWhatCanWait) {
   pressure.set_peer_count(60'000);
-  EXPECT_NEAR(bear({.queue = 2ms, .lookups = 20}, 30s), 20, 0.1);
+  EXPECT_NEAR(bear({.queue = 1ms, .lookups = 20}, 30s), 20, 0.1);
   EXPECT_EQ(pressure.on_publishes(), 0);
+  EXPECT_TRUE(pressure.is_strained());
+  EXPECT_GT(pressure.background_gap(), 1s);
 }
 
 TEST_F(PressureTest, TheStrainOutlastsALull) {

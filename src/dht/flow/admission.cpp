@@ -34,6 +34,8 @@ constexpr Duration kQueueForManyWrites = 3ms;
 constexpr Duration kWritesYieldFor = 1s;
 constexpr Duration kLongestWriteWait = 3s;
 constexpr Duration kWriteRetry = 100ms;
+// One that nobody joins at the door has met another by chance, and is no flood.
+constexpr int kWeightOfALoneWait = 3;
 // Those that lack more do not wait, or they would all get in at once in a lull.
 constexpr double kPressureThatPasses = 0.5;
 
@@ -170,7 +172,8 @@ Task<Ticket> Admission::wait_for_room(Time deadline, double client_share) {
   Time calm_since = clock_.now();
   const auto has_room = [&] {
     calm_since = pressure.on_publishes() > 0 ? clock_.now() : calm_since;
-    return has_room_for_write(client_share, clock_.now() - calm_since);
+    return has_room_for_write(client_share,
+                              (clock_.now() - calm_since) * (waiting_writes_ == 1 ? kWeightOfALoneWait : 1));
   };
   while ((!has_room() || lot < pressure.on_publishes()) && has_hope() && clock_.now() < give_up) {
     co_await Sleep(clock_, random_.jitter(kWriteRetry), kWriteRetry);

@@ -6,9 +6,7 @@ namespace mosaic::dht {
 namespace {
 
 // A flood at all peers then begins no more publishes than the network can end in time.
-constexpr size_t kFirstOfAllPeers = 1024;
-// Two often meet by chance.
-constexpr size_t kLeastFirst = 2;
+constexpr size_t kFirstOfAllPeers = 512;
 // By then a flood at all peers would have shown, so this one is a lone bulk publisher's.
 constexpr Duration kWorkShowsWithin = 2s;
 
@@ -24,7 +22,7 @@ constexpr Duration kLimitHolds = 30s;
 }  // namespace
 
 double WriteWindow::first_size() const {
-  return static_cast<double>(std::max(kFirstOfAllPeers / pressure_.peer_count(), kLeastFirst));
+  return static_cast<double>(std::max<size_t>(kFirstOfAllPeers / pressure_.peer_count(), 1));
 }
 
 bool WriteWindow::has_room(size_t running, Duration waited_in_calm) const {

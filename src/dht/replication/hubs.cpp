@@ -20,6 +20,7 @@ constexpr uint64_t kCollectionsInASecond = 4;
 // A long way there and back, between two peers.
 constexpr Duration kRoundTrip = 300ms;
 constexpr Duration kLongestCall = 10s;
+constexpr Duration kLongestSilenceInAFlood = 4s;
 // A share that a hub declines goes to one that is not on duty for long, chosen among twice as many each time.
 constexpr int kMostHubsAsked = 6;
 constexpr uint64_t kTurnsToAReserve = 1009;
@@ -159,9 +160,13 @@ Task<std::optional<transport::Reply>> Hubs::ask(PeerInfo hub, std::string reques
       hub.contact(), method::kHubWrite, std::move(request),
       {.timeout = std::min(kLongestCall, deadline - now), .expected_hold = schedule.usual_time, .tell_busy = true},
       [&answer](std::optional<transport::Reply> reply) { answer.set(std::move(reply)); });
+  // The first hubs of a flood are too swamped to say so.
+  const auto may_be_alive = [&] {
+    const bool is_flood = context_.rpc.pressure().on_publishes() > 0 || context_.rpc.is_congested();
+    return call.was_heard() || (is_flood && context_.now() < now + kLongestSilenceInAFlood);
+  };
   // Going round a hub costs many times the messages, so it is worst just when all hubs are late.
-  Patience patience(
-      context_.clock(), context_.rpc, [&call] { return call.was_heard(); }, [&answer] { answer.set(std::nullopt); });
+  Patience patience(context_.clock(), context_.rpc, may_be_alive, [&answer] { answer.set(std::nullopt); });
   patience.set(now, schedule.limit + kRoundTrip + (2 * context_.rpc.congestion()));
   co_return co_await answer.future();
 }

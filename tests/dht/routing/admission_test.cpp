@@ -73,7 +73,7 @@ TEST_F(AdmissionTest, InALargeNetworkABulkOfWritesGetsInOnceTheFirstFewHaveMadeN
     writes.spawn(enter(&admission, &running));
   }
   world.run_for(1500ms);
-  EXPECT_EQ(running.size(), 2);
+  EXPECT_EQ(running.size(), 1);
   world.run_for(1s);
   EXPECT_EQ(running.size(), 100);
   EXPECT_EQ(admission.counters().writes_refused, 0);
