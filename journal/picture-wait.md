@@ -1,0 +1,108 @@
+# Reading a picture in a third of the time
+
+**Problem.** On loopback the network is under a tenth of a search by picture. In release 96fc6b6 the rest was 60 ms for a small JPEG, 150 ms for one of 12 megapixels
+and over a second for a HEIC. A profile showed that the checks for damage decoded JPEG and HEIC a second time, and that a command spent 45 ms loading 114 libraries.
+An image's id is the hash of its features, so no bit might change. Each picture had to keep its own confined process.
+
+## Result
+
+`bench/picture_wait.py` on an otherwise idle AMD EPYC. The commits took three turns each, and these are the medians of the turns' means, in ms. Three peers, the extractor and the client shared the cores.
+The files come from the 12 photographs of Debian's `mate-backgrounds`, which nothing was tuned on. The large ones are enlarged and given noise, to 2.4 MB a JPEG and 1 MB a HEIC of one tile.
+
+| release → now (ratio) | small JPEG | 12 MP JPEG | 12 MP HEIC |
+| --- | --- | --- | --- |
+| HTTP, four cores | 64.0 → 20.8 (0.33) | 157 → 54.5 (**0.35**) | 1,462 → 264 (0.18) |
+| its three turns now | 20.3 to 22.8 | 52.0 to 55.1 | 257 to 266 |
+| `mosaic search` | 108 → 31.9 (0.30) | 195 → 54.7 (0.28) | 1,369 → 319 (0.23) |
+| HTTP after 6 s, two files | 104 → 26.9 (0.26) | 193 → 60.8 (0.32) | 1,255 → 244 (0.19) |
+| Python | 64.6 → 21.6 (0.33) | 152 → 48.5 (0.32) | 1,355 → 287 (0.21) |
+| the page, with Chromium on those cores | 76.7 → 37.5 (0.49) | 176 → 85.6 (0.49) | 1,336 → 314 (0.24) |
+| HTTP, one core | 60.2 → 31.6 (0.52) | 143 → 63.9 (0.45) | 1,387 → 773 (0.56) |
+| `mosaic search`, one core | 105 → 44.6 (0.42) | 177 → 66.5 (0.38) | 1,467 → 819 (0.56) |
+| `mosaic publish`, a second and a core | 13.4 → 26.7 | 5.9 → **14.9** | |
+
+The targets were a third, and 25 photographs a second. The large JPEG misses both, and **one core alone misses the third everywhere**. On a busy machine, with four cores and
+real files, HTTP gave 0.29 for 25 ImageNet photographs, 0.33 and 0.42 for 8 phones' JPEGs, and 0.33 and 0.24 for 5 HEICs.
+
+## What each change gains by itself
+
+Each row switches one thing off in the finished extractor. They took turns on those real files and four cores of a busy machine, so idle cores were scarce and differences under a tenth are noise.
+Figures are the mean of each file's median, without the network.
+
+| ms | small JPEG | 12 MP JPEG | 12 MP HEIC |
+| --- | --- | --- | --- |
+| everything on | 17.4 | 46.0 | 188 |
+| libjpeg decodes, and ours only checks | 18.9 | 78.6 | |
+| libjpeg decodes, and nothing checks | 17.7 | 58.0 | |
+| libheif decodes, and libde265 checks again | | | 676 |
+| one thread | 20.9 | 46.2 | 408 |
+| no memory cleared and no threads started in advance | 24.1 | 51.5 | |
+| AVX2 in place of AVX-512 | 18.8 | 46.6 | |
+| SSE2 | 27.7 | 54.8 | |
+| the full extractor, already running, in place of the one for JPEGs | 18.4 | 47.7 | |
+| the release | 70.6 | 156 | 865 |
+
+We would rather use libjpeg's Huffman decoder. But it is silent about the surest sign of damage, a block with over 64 coefficients. Ours saves two fifths against libjpeg with that check,
+and a fifth even without it, so it stays. HEVC is still decoded by libde265: we only hand it the tiles, hear its warnings and convert the colours.
+
+SIFT's sweep and our resizing have no switch. These figures are **the prototype's**, on one busy core, each row adding to those above.
+
+| ms | small JPEG | 12 MP JPEG |
+| --- | --- | --- |
+| release | 70.8 | 139 |
+| histograms, exponential and arctangent in vectors | 63.7 | 113 |
+| blur and extrema in one sweep | 67.5 | 138 |
+| our own Lanczos reduction | 55.8 | 115 |
+| Huffman decoding and the check in one pass | 52.4 | 68 |
+| the sweep's columns kept in registers | 47.5 | 63 |
+| prefetching | 39.1 | 57 |
+| grey, insets and panels in vectors | 38.2 | 59 |
+| a child forked in advance | 36.8 | 57 |
+
+## Roofline and profile
+
+The floors are the prototype's estimates for one core at 2.9 GHz, 7.5 billion vector operations a second and 18 GB/s. The CPU times are from `perf` on the phones' JPEGs.
+
+| ms, 12 MP JPEG | floor | now |
+| --- | --- | --- |
+| Huffman decoding: 3 million symbols of 7 cycles, one after the other | 7 | 15.6 |
+| inverse transform and colours, in libjpeg | 3 | 4.3 |
+| reduction | 0.3 | 2.8 |
+| votes for directions: 0.8 million pixels of 5 cycles | 2 | 2.1 |
+| descriptors: 0.4 million pixels of 10 cycles | 1.5 | 2.8 |
+| planes, extrema, choosing, insets, panels and polarity | 4 | 14 |
+| the kernel: fork, pages and wake-ups, partly before and after the wait, and with the timing script's share | 1.5 | 23 |
+
+Three quarters of a HEIC's CPU time is in libde265. In publishing small photographs the extractor's code takes 46%, its kernel time 22%, and the peers and the command 20%.
+
+## What failed, or was left
+
+- **Huffman decoding in a second thread,** ahead of the transform and the reduction ([the change](experiments/jpeg_read_ahead.diff)). It could save 7 ms at most. Two series on the busy machine gave
+  49.0 against 46.0 ms and 47.1 against 44.2, and its best times were no better. It passes 36 MB of coefficients between cores. It was not timed on an idle machine.
+- In the prototype the sweep alone was slower, because its vectors spilled to the stack. Wider vectors gained little until prefetching.
+- There, decoding at an eighth saved 5 ms of 31, and changed ids. Dropping the doubled octave for queries took 35 ms to 23, but a file could no longer be `identical` to itself.
+- Not built: splitting a scan among cores by guessing where its codes fall into step, libavcodec for HEVC, and writing uploads straight into the extractor's file.
+
+## The same bits
+
+`bench/same_bits.py` compares the whole answer with the release's, for publishing, for searching and for damaged copies. No features changed in any run.
+These runs came before the [rule for colour negatives](photographs-of-works.md#colour-negatives), which adds a view to some searches.
+
+| our kernels, and cores | files | readings with the same features | with the same refusal |
+| --- | --- | --- | --- |
+| AVX-512, four | 666 public test files | 1,168 | 873 |
+| AVX-512, one, by the program for JPEGs | 341 real photographs | 837 | 220 |
+| AVX2, three | 140 made in ten formats | 388 | 189 |
+| SSE2, two, also in libjpeg and the C library | 140 more | 393 | 183 |
+
+In the first row, five further readings are [no longer refused](ordinary-files.md) and four are refused in other words. Three runs over all 3,347 public files were stopped before their ends.
+The narrower instructions were forced on this one processor; no other was tried.
+
+libFuzzer with the address and undefined-behaviour sanitizers ran for ten minutes each on a loaded machine, and found nothing: 301,015 inputs that compare our Huffman decoder with libjpeg's, and 98,964 for the parsers of PSD, raw and HEIF headers.
+The reduction copies libvips 8.14's tiles, whose rounding settles ties, so tests compare it with libvips.
+
+## What review found
+
+- The process that waits for the first picture could be forked before `mosaic` had set the extractor's memory limit, and so had none. The small extractor starts fast enough to win that race on a busy machine.
+  An existing test failed once, and fails always if `prlimit` is delayed. The first fork now waits for the first request.
+- A HEIC whose colour is halved only across, turned by a quarter, was converted as if it were not turned. That gave wrong pixels, and wrote past a buffer. libvips cannot write such a file, so no test had one.
