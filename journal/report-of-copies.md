@@ -42,4 +42,4 @@ Eight peers and the client shared three cores of a busy machine. The images were
 | 100 | 0.26 s | 0.15 s | 0.01 s |
 | 10,000 | 15 s | 20 s | 0.2 s |
 
-The command then made 20 searches at a time. On four cores that made a publish beside it take 2.7 s in place of 0.16, so it now makes four.
+The command then made 20 searches at a time. On four cores that made a publish beside it take 2.7 s in place of 0.16, so it now makes four. The 10,000 then took 12 s.
