@@ -118,7 +118,10 @@ Two thirds of the missed originals have no hit at all. Each change by itself, on
 | effort 8, with the list in one segment instead of five | 15,981 | 29 to 40, about 33 |
 | effort 8, with only 21 bytes a posting cached | 16,271 | 132, 165; with the waits 186, 284 |
 
-The target of 40 µs is met without margin. **Roofline:** 16,327 signatures are 4,100 cache lines, and the centres up to 1,900 more. A bare loop over scattered kilobytes takes
+The target of 40 µs is met there without margin, and **missed on a second machine**. On that otherwise idle EPYC virtual machine, with lookalikes of synthetic codes, effort 8 took 145, 118 and 88 µs in three runs.
+Shallow lookups were two to three times slower too, and we did not find out why. Asking for signatures 1,000 ahead instead of 320 had seemed to save 8% on the first machine, and saved nothing there.
+
+**Roofline:** 16,327 signatures are 4,100 cache lines, and the centres up to 1,900 more. A bare loop over scattered kilobytes takes
 [5 to 6 ns a line](cells.md#what-else-a-lookup-waits-for), so the signatures alone need 20 to 25 µs. In a profile they take 42%, the tree 17%, and finding and checking some 450 pieces of cells 16%.
 
 One segment keeps each leaf together, and I had expected it to halve the time. It saves a sixth, and raises the store's peak memory from 33 to 68 MiB, more than a whole peer may have. Not built.
