@@ -51,3 +51,34 @@ What we suspect, from the counters and from reading, and have not tested:
 
 At a mean of half the cores, this computer has little to spare for any of them. Neither run had the datagrams by method, since the generator summed them up. It now keeps them.
 Step b waits for this.
+
+## The third run, at `ba2ba8e`: searches hold, and publishes miss narrowly
+
+One threshold had governed both the patience with hubs and the refusals, so raising it had also sent publishes round late hubs again. There are now [three](pressure.md): hubs are waited for and
+background work yields from 0.4 ms, publishes are shed from 1.5, and searches from 6. The compiler's profile is new too.
+
+| | calm | faulty |
+| --- | --- | --- |
+| searches complete | 100% | 100% |
+| their p50 and p99, ms | 7.0, 27 | 12, 60 |
+| searches that were confirmed | none | 0.16% |
+| publishes acknowledged, and their p99 | 99.99%, 2.5 s | 99.62%, 8.2 s |
+| a peer's second: CPU in ms, datagrams, of those sent again | 4.5, 52, 0.3 | 6.6, 74, 3.5 |
+| hubs' shares not wholly saved | 12% | 12% |
+| cores busy | 43% | 60% |
+| busiest over mean: CPU, lookups, postings | 1.67, 1.65, 1.91 | 2.47, 6.02, 2.21 |
+
+That supports the first suspicion. About 1.2% of publishes failed in the first 20 s of the cut, and 1% some 20 s after the machine was lost. Ranges were short of copies for 79 s, which
+spans both faults, since the cut's repairs had not ended when the machine went. That is probably the price of background work that yields.
+
+| datagrams in a peer's second | calm | faulty |
+| --- | --- | --- |
+| reads | 25.2 | 27.4 |
+| writes, their forwards and hubs | 15.0 | 20.1 |
+| heartbeats | 3.5 | 6.8 |
+| news | 3.9 | 4.6 |
+| surveys, proposals and decisions | 0.6 | 8.7 |
+| fills | 0.3 | 2.3 |
+
+So changing configurations is the largest part of what the faults add. Each range of a team votes by itself, and doing that once for the team is what we would try next.
+Step b still waits, since 99.9% of publishes must succeed.
