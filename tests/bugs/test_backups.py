@@ -9,7 +9,7 @@ import pytest
 
 from .images import near_copy
 from .marks import takes_minutes
-from .peers import kill, start, stop, wait_until_ready
+from .peers import kill, ranges, running, start, stop, wait_until_ready
 from .pictures import picture, rescan, save
 from .timing import each
 
@@ -53,11 +53,11 @@ def test_a_restore_undoes_a_mistake_and_no_later_write(site, since):
 @takes_minutes(1)
 def test_a_restore_puts_back_what_dead_peers_held(site):
     peers = site.found(8)
-    first = peers[0]
-    saved = first.save_numbered(range(200))
-    assert first.ask("backup", "all.backup")["listings"] == 200
-    key = next(view for view in peers[-1].status(detail=True)["ranges"] if first.address not in view["serving"])
-    kill([site.at(address) for address in key["serving"]])
+    saved = peers[0].save_numbered(range(200))
+    assert peers[0].ask("backup", "all.backup")["listings"] == 200
+    widest = min(ranges(peers), key=lambda view: int(view["range"].split("/")[1]))
+    kill([site.at(address) for address in widest["serving"]])
+    first = running(peers)[0]
     time.sleep(15)
     first.must("recover", "--accept-data-loss")
     lost = [number for number in saved if not first.has(saved[number])]

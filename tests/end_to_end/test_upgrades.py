@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import subprocess
+import time
 from contextlib import ExitStack, contextmanager
 
 import pytest
@@ -89,8 +90,12 @@ def test_twelve_peers_roll_forward_back_and_forward_under_load(tmp_path):
         command = (PROGRAM, "load", "--dir", network.folder, *mix, "--out", tmp_path / "run.json", "--json")
         with subprocess.Popen(map(str, command), stdout=subprocess.PIPE) as load:
             try:
-                for release in (NEXT, THIS, NEXT):
-                    operator.roll(peers, release)
+                # A quick machine rolls more often, so that there are enough searches to show one failure in 1,000.
+                enough_searches_at = time.monotonic() + 30
+                while time.monotonic() < enough_searches_at:
+                    operator.roll(peers, NEXT)
+                    operator.roll(peers, THIS)
+                operator.roll(peers, NEXT)
                 open_next_level(peers)
                 operator.roll(peers[:2], AFTER_NEXT)
             finally:
