@@ -18,3 +18,11 @@ It reads the JUnit files afterwards. A skip for lack of root is a failure if the
 To alternate long and short tests throughout leaves long ones queued behind each other; only the second test that a worker is dealt needs to be short.
 
 **Not built.** One ctest for each Python test would give one scheduler for everything, but each would pay for starting Python and collecting, and ctest cannot keep groups on separate cores.
+
+## Two tests that passed here and failed on another machine
+
+Neither failure was the product's. The rolling upgrade wanted over 1,000 searches, at 50 a second, and a quicker machine rolled all its peers in 14 s. The restore's test looked among one peer's ranges for one
+without the first peer, and random ids can give it none. One green run of 3,600 tests says little about such a test, so a test now arranges what it needs:
+the roll repeats for 30 s, and the restore's test picks the widest range first and a survivor afterwards.
+
+Running the suites beside other work to find more of them failed. At a load of 350, tests failed only because their peers starved.

@@ -96,6 +96,9 @@ Each breaks without any one of its rules. `tests/mutations/proofs.toml` takes th
 | publish p99, s | 1.23, 1.32, 1.25 | 1.19, 1.25, 1.23 |
 | searches that waited for voters | all | none of 10,653 |
 
+The same comparison at `ab1df38`, which adds members' keys and the rules for pressure, gave back a part of that. The p99 went from 21.2, 39.0 and 23.9 ms to 13.1, 12.2 and 12.2, the CPU from
+8.12, 8.72 and 8.19 ms to 3.89, 3.74 and 3.89, and the datagrams from 101 to 47. The publish p99 rose from 1.21, 1.25 and 1.32 s to 1.73, 1.74 and 1.73.
+
 `bench/regions.py` with 120 peers, on four cores of a crowded machine. A spell has about 1,000 searches, and all were complete and right.
 
 | search p50 / p99, ms | 96fc6b6 | with proofs | target |
