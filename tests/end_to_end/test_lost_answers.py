@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 from proxy import BUSY, Request, proxying
 
-from local_network import PROGRAM, mosaic
+from local_network import PROGRAM, mosaic, running_network
 from mosaic_client import Busy, Client, MosaicError, Removal
 
 
@@ -21,6 +21,13 @@ def peer(network):
 @pytest.fixture
 def client(peer):
     return Client(peer.url, peer.token)
+
+
+@pytest.fixture
+def own_peer():
+    """Of a network in which no other test has published."""
+    with running_network(3) as network:
+        yield network.peers[0]
 
 
 def spoiling_first_write(peer, answer, takes_effect):
@@ -92,6 +99,35 @@ def test_a_removal_whose_first_answer_is_lost_succeeds(peer, client, new_descrip
         target = ["--name", "once"] if by_name else [image_id]
         (result,) = json.loads(mosaic("remove", *target, "--peer", url, "--json", token=peer.token).stdout)["files"]
     assert (result["status"], result["removed"], result["at_least"]) == ("removed", 1, True)
+
+
+def test_a_restore_counts_what_its_busy_tries_saved(own_peer, new_descriptors, tmp_path):
+    peer, client = own_peer, Client(own_peer.url, own_peer.token)
+    ids = [client.publish(new_descriptors(), name=f"restored {number}") for number in range(6)]
+    client.remove_named("restored 5")
+    peer.run("backup", tmp_path / "backup")
+    tried = set()
+
+    def restore(target, *options):
+        def spoil_each_first_try(request):
+            status, body, clock = request.send_to(target)
+            if status != 200 or not request.is_write() or (request.target, request.body) in tried:
+                return status, body, clock
+            tried.add((request.target, request.body))
+            return *BUSY, clock
+
+        tried.clear()
+        with proxying(spoil_each_first_try) as url:
+            done = mosaic("restore", tmp_path / "backup", *options, "--peer", url, "--json", token=target.token)
+        return json.loads(done.stdout)
+
+    for image_id in ids[:3]:
+        client.remove(image_id)
+    assert restore(peer, "--bring-back")["brought_back"] == 3
+    assert restore(peer, "--bring-back")["brought_back"] == 0
+    with running_network(3) as fresh:
+        assert restore(fresh.peers[0])["restored"] == 6
+        assert restore(fresh.peers[0])["restored"] == 0
 
 
 def test_python_marks_a_count_after_busy(peer, client, new_descriptors):

@@ -1,4 +1,7 @@
-"""The page searches, publishes, edits and removes a picture on which another publisher has filled its room."""
+"""The page searches, publishes, edits and removes a picture on which another publisher has filled its room.
+
+One of the five holders is dead meanwhile.
+"""
 
 from browsing import Page
 from paintings import paint, village
@@ -11,6 +14,7 @@ from local_network import another_publisher, running_network, wait_for
 def test_the_owner_is_shown_and_can_write(browser, tmp_path):
     path = paint(tmp_path / "mine.jpg", village(121))
     with running_network(5) as network, another_publisher(network.peers[0]) as squatter:
+        network.peers[4].kill()
 
         def squat(number):
             target = f"/v1/images?name={number:02}&title={'t' * 2048}&url={'u' * 2048}&rights={'r' * 115}"

@@ -165,10 +165,15 @@ void request_leave(const PeerOptions& peer) {
 }
 
 void request_recovery(const PeerOptions& peer) {
-  const Json answer = PeerClient(peer).call(operation("/v1/recover"), "ranges");
+  PeerClient client(peer);
+  Json answer = client.call(operation("/v1/recover"), "ranges");
+  if (client.was_repeated()) {
+    answer["at_least"] = true;
+  }
   print_answer(peer, answer,
-               fmt::format("Rebuilt {}. {}\n", counted(answer.at("ranges").size(), "range"), joined(answer["ranges"])));
-  if (!answer["ranges"].empty()) {
+               fmt::format("Rebuilt {}{}. {}\n", client.was_repeated() ? "at least " : "",
+                           counted(answer.at("ranges").size(), "range"), joined(answer["ranges"])));
+  if (!answer["ranges"].empty() || client.was_repeated()) {
     fmt::print(stderr, "note: to put back what was lost, each publisher publishes its folders again\n");
   }
 }

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <mutex>
 
 #include "app/client/backup_commands.h"
@@ -9,9 +10,16 @@
 #include "app/client/progress.h"
 #include "app/client/side_by_side.h"
 #include "search/archive/archive_file.h"
+#include "search/records/layout.h"
 
 namespace mosaic::app::client {
 namespace {
+
+dht::Key image_key_of(const search::CopiedItem& item) {
+  const dht::Entry first = *item.entries.begin();
+  const std::optional<search::ImageId> listed = search::layout::catalogue_image(first.name);
+  return listed ? listed->key : first.key;
+}
 
 class Restore {
  public:
@@ -78,13 +86,26 @@ class Restore {
   }
 
  private:
+  // What a write changes is counted by a dry run before it, since a repeated write finds its work done.
   search::Absorbed send(PeerClient& client, const search::CopiedItem& item) {
+    const std::lock_guard lock(turns_of_images_[static_cast<uint64_t>(image_key_of(item)) % turns_of_images_.size()]);
+    const auto request = [archive = search::archive_of({&item, 1})](const std::vector<Parameter>& parameters) {
+      return ClientRequest{.method = "POST",
+                           .target = with_parameters("/v1/restore", parameters),
+                           .content_type = "application/octet-stream",
+                           .body = archive};
+    };
     try {
-      const Json answer = client.save({.method = "POST",
-                                       .target = with_parameters("/v1/restore", {{"bring_back", options_.bring_back}}),
-                                       .content_type = "application/octet-stream",
-                                       .body = search::archive_of({&item, 1})});
-      return {answer.at("taken"), answer.at("undecided"), answer.at("refused"), answer.at("brought_back")};
+      search::Absorbed absorbed{.taken = client.call(request({{"dry_run", true}}), "taken").at("taken")};
+      const Json merged = client.save(request({}));
+      absorbed += {.undecided = merged.at("undecided"), .refused = merged.at("refused")};
+      if (options_.bring_back) {
+        const Json removed = client.call(request({{"bring_back", true}, {"dry_run", true}}), "brought_back");
+        absorbed.brought_back = removed.at("brought_back");
+        absorbed.refused =
+            (absorbed.brought_back > 0 ? client.save(request({{"bring_back", true}})) : removed).at("refused");
+      }
+      return absorbed;
     } catch (const Rejected& rejected) {
       if (rejected.code != "bad_request") {
         throw;
@@ -96,6 +117,8 @@ class Restore {
 
   const PeerOptions& peer_;
   const RestoreOptions& options_;
+  // A removal is in the items of its record and of its catalogue. Side by side, both would count it.
+  std::array<std::mutex, 4096> turns_of_images_;
   search::Absorbed total_;
   std::atomic<size_t> malformed_ = 0;
   std::vector<std::string> problems_;

@@ -33,6 +33,7 @@ Reply read_backup(Call call) {
 
 Reply restore_items(Call call) {
   const bool brings_back = call.parameters.flag("bring_back");
+  const auto mode = call.parameters.flag("dry_run") ? search::Absorbing::dry_run : search::Absorbing::merge;
   if (call.parameters.failure()) {
     co_return *call.parameters.failure();
   }
@@ -48,8 +49,9 @@ Reply restore_items(Call call) {
   while (!items.empty()) {
     std::vector<Task<Outcome<search::Absorbed>>> tasks;
     for (; !items.empty() && tasks.size() < kItemsAtOnce; items.pop_back()) {
-      tasks.push_back(brings_back ? restorer.bring_back(std::move(items.back()), &key, &call.site.node.records(), limit)
-                                  : restorer.absorb(std::move(items.back()), limit.deadline));
+      tasks.push_back(brings_back
+                          ? restorer.bring_back(std::move(items.back()), &key, &call.site.node.records(), limit, mode)
+                          : restorer.absorb(std::move(items.back()), limit.deadline, mode));
     }
     for (const Outcome<search::Absorbed>& absorbed : co_await when_all(call.site.runtime.clock, std::move(tasks))) {
       if (!absorbed) {
@@ -58,10 +60,11 @@ Reply restore_items(Call call) {
       total += *absorbed;
     }
   }
-  co_return saved_response({{"taken", total.taken},
-                            {"undecided", total.undecided},
-                            {"refused", total.refused},
-                            {"brought_back", total.brought_back}});
+  const Json counts = {{"taken", total.taken},
+                       {"undecided", total.undecided},
+                       {"refused", total.refused},
+                       {"brought_back", total.brought_back}};
+  co_return mode == search::Absorbing::dry_run ? json_response(counts) : saved_response(counts);
 }
 
 }  // namespace mosaic::app

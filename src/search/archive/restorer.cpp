@@ -43,8 +43,11 @@ std::optional<LoneEntry> lone_entry(const CopiedItem& item, const PublisherId& o
 
 }  // namespace
 
-Task<Outcome<Absorbed>> Restorer::absorb(CopiedItem item, Time deadline) {
+Task<Outcome<Absorbed>> Restorer::absorb(CopiedItem item, Time deadline, Absorbing mode) {
   if ((*item.entries.begin()).name.starts_with(layout::kNoteKind)) {
+    if (mode == Absorbing::dry_run) {
+      co_return Absorbed();
+    }
     const Outcome<size_t> saved = co_await notes_.absorb(std::move(item.entries), deadline);
     if (!saved) {
       co_return saved.failure();
@@ -55,8 +58,8 @@ Task<Outcome<Absorbed>> Restorer::absorb(CopiedItem item, Time deadline) {
   if (!ticket) {
     co_return refusal(ticket);
   }
-  if (!(*item.entries.begin()).name.starts_with(layout::kCatalogueKind)) {
-    co_return co_await records_.absorb(std::move(item), deadline);
+  if (mode == Absorbing::dry_run || !(*item.entries.begin()).name.starts_with(layout::kCatalogueKind)) {
+    co_return co_await records_.absorb(std::move(item), deadline, mode);
   }
   const Outcome<Absorbed> absorbed = co_await records_.absorb(item, deadline);
   if (absorbed && !co_await keep_texts(std::move(item), deadline)) {
@@ -83,9 +86,9 @@ Task<bool> Restorer::keep_texts(CopiedItem item, Time deadline) {
 }
 
 Task<Outcome<Absorbed>> Restorer::bring_back(CopiedItem item, const PublisherKey* key, RecordReader* reader,
-                                             WriteLimit limit) {
+                                             WriteLimit limit, Absorbing mode) {
   const std::optional<Offer> offer = Offer::parse(item);
-  Outcome<Absorbed> total = co_await absorb(std::move(item), limit.deadline);
+  Outcome<Absorbed> total = co_await absorb(std::move(item), limit.deadline, mode);
   if (!total || !offer || !offer->record) {
     co_return total;
   }
@@ -110,7 +113,7 @@ Task<Outcome<Absorbed>> Restorer::bring_back(CopiedItem item, const PublisherKey
     offer->record->add_to(anew.entries, version);
     add_listing(anew.entries, *key, *offer->record, version,
                 {.label = label, .thumbnail = listing.thumbnail, .stamp = stamp, .withdrawal_stamp = stamp});
-    const Outcome<Absorbed> absorbed = co_await absorb(std::move(anew), limit.deadline);
+    const Outcome<Absorbed> absorbed = co_await absorb(std::move(anew), limit.deadline, mode);
     if (!absorbed) {
       co_return absorbed;
     }

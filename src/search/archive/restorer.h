@@ -15,10 +15,12 @@ class Restorer {
 
   // Takes any item that was exported. It costs about as much as a publish, and waits at the same door. After `busy` any
   // part may take effect, and a repeat is safe. Any other failure is for good.
-  Task<Outcome<Absorbed>> absorb(CopiedItem item, Time deadline);
+  Task<Outcome<Absorbed>> absorb(CopiedItem item, Time deadline, Absorbing mode = Absorbing::merge);
   // The same, and then publishes anew those of the item's listings that are this key's and have been removed. Those
-  // that were replaced stay so. The pointers must outlive the task.
-  Task<Outcome<Absorbed>> bring_back(CopiedItem item, const PublisherKey* key, RecordReader* reader, WriteLimit limit);
+  // that were replaced stay so. The pointers must outlive the task. A dry run sees only the removals that the record
+  // has, so merge the item first.
+  Task<Outcome<Absorbed>> bring_back(CopiedItem item, const PublisherKey* key, RecordReader* reader, WriteLimit limit,
+                                     Absorbing mode = Absorbing::merge);
 
  private:
   Task<bool> keep_texts(CopiedItem item, Time deadline);

@@ -134,7 +134,7 @@ Task<std::optional<std::string>> HandIn::hand_in_records(std::string_view file) 
                          [&](size_t i) { return absorb(std::move(items[i]), &total); });
   if (total.taken + total.undecided + total.refused > 0) {
     runtime_.log.info(fmt::format(
-        "handed in {} listings, removals and notes that the network lacked. It refused {}, and kept its own in place "
+        "handed in at least {} listings and removals that the network lacked. It refused {}, and kept its own in place "
         "of {} that are too old to compare",
         total.taken, total.refused, total.undecided));
   }

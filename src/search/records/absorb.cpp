@@ -31,7 +31,7 @@ Absorber::Absorber(Runtime& runtime, transport::Rpc& rpc, dht::Dht& dht, storage
   dht.reads().serve(kCatalogueEntryService, {.answer = read_entry, .must_be_confirmed = true});
 }
 
-Task<Outcome<Absorbed>> Absorber::absorb(CopiedItem item, Time deadline) {
+Task<Outcome<Absorbed>> Absorber::absorb(CopiedItem item, Time deadline, Absorbing mode) {
   const std::optional<Offer> offer = Offer::parse(item);
   if (!offer || item.entries.bytes().size() > kMaxCopiedItemBytes) {
     co_return bad_request("a copy of a record is malformed, or was changed after its publisher had signed it");
@@ -42,6 +42,7 @@ Task<Outcome<Absorbed>> Absorber::absorb(CopiedItem item, Time deadline) {
   wire::AbsorbRequest request;
   request.set_lineage(item.lineage);
   request.set_entries(item.entries.bytes());
+  request.set_only_counts(mode == Absorbing::dry_run);
   const HolderCall call{.key = offer->id.key,
                         .method = kAbsorb,
                         .needs_first_holder = true,
@@ -78,9 +79,10 @@ Task<wire::AbsorbReply> Absorber::serve(wire::AbsorbRequest request) {
     co_return reply;
   }
   AbsorbRun run(runtime_.clock, dht_, store_, index_, std::move(*offer), deadline);
-  const std::optional<Absorbed> absorbed = co_await run.run(std::move(*catalogue));
+  const std::optional<Absorbed> absorbed =
+      request.only_counts() ? run.count(*catalogue) : co_await run.run(std::move(*catalogue));
   // Its writes have passed no guard, so only this tells the finisher of them, even of those that failed.
-  const bool is_finished = co_await finisher_.finish(id);
+  const bool is_finished = request.only_counts() || co_await finisher_.finish(id);
   if (absorbed && is_finished) {
     reply.set_done(true);
     reply.set_taken(absorbed->taken);

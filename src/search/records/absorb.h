@@ -10,6 +10,10 @@
 
 namespace mosaic::search {
 
+// A merge does not count what an earlier try of it has saved. A dry run saves nothing, so its counts are whole however
+// often it is tried.
+enum class Absorbing : uint8_t { merge, dry_run };
+
 class Absorber {
  public:
   static constexpr transport::Method kAbsorb{62, transport::Priority::write};
@@ -21,7 +25,7 @@ class Absorber {
   // Has the first holder merge statements of one record, with any of their thumbnails, its summary and its body. A
   // catalogue's entry does for the statement that it keeps. On success the result is saved, and the postings and the
   // catalogue reflect it. After `busy` any part may take effect, and a repeat is safe. Any other failure is for good.
-  Task<Outcome<Absorbed>> absorb(CopiedItem item, Time deadline);
+  Task<Outcome<Absorbed>> absorb(CopiedItem item, Time deadline, Absorbing mode = Absorbing::merge);
 
  private:
   Task<wire::AbsorbReply> serve(wire::AbsorbRequest request);

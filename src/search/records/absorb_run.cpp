@@ -39,7 +39,7 @@ Task<std::optional<Absorbed>> AbsorbRun::run(CatalogueEntries catalogue) {
   while (is_saved && clock_.now() < deadline_) {
     const Plan plan = make_plan();
     // Damage would have hidden a statement, and ends this peer's lead.
-    if (dht_.leads(offer_.id.key) != epoch || plan.must_wait) {
+    if (dht_.leads(offer_.id.key) != epoch || plan.waiting > 0) {
       break;
     }
     if (dht::Batch intents = take_versions(plan); !intents.empty()) {
@@ -53,6 +53,16 @@ Task<std::optional<Absorbed>> AbsorbRun::run(CatalogueEntries catalogue) {
     }
   }
   co_return std::nullopt;
+}
+
+std::optional<Absorbed> AbsorbRun::count(const CatalogueEntries& listed) {
+  learn_from(listed);
+  const Plan plan = make_plan();
+  if (!dht_.leads(offer_.id.key)) {
+    return std::nullopt;
+  }
+  const size_t lacking = plan.named.size() - plan.lifted.size() + plan.wide.size() + plan.waiting;
+  return Absorbed{.taken = lacking, .undecided = undecided_by_catalogues_} += plan.counts;
 }
 
 // If the record's range was lost, only they know what has happened since the copy was made.
@@ -145,7 +155,7 @@ AbsorbRun::Plan AbsorbRun::make_plan() const {
     } else if (std::ranges::any_of(rivals, &StoredRecord::has_live_listing)) {
       ++plan.counts.refused;
     } else {
-      plan.must_wait = true;
+      ++plan.waiting;
     }
   }
   plan_around_wide(stored, plan);

@@ -27,6 +27,8 @@ class AbsorbRun {
 
   // Leaves postings and clean-up to the finisher. Nothing unless all is saved, in time and in the present epoch.
   Task<std::optional<Absorbed>> run(CatalogueEntries catalogue);
+  // In place of that: what it would answer.
+  std::optional<Absorbed> count(const CatalogueEntries& listed);
 
  private:
   struct Plan {
@@ -45,8 +47,8 @@ class AbsorbRun {
     // A torn write can leave a live listing without one.
     bool has_body = false;
     bool brings_parts = false;
-    // Another image with this key has yet to be cleaned up.
-    bool must_wait = false;
+    // Listings that must wait until another image with this key is cleaned up.
+    size_t waiting = 0;
     Absorbed counts;
   };
 

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "dht/common_wire.h"
 #include "dht/directory/directory.h"
 #include "search/forks/forks.pb.h"
@@ -120,28 +118,32 @@ TEST(Restore, BringsBackOnlyOwnListingsThatWereRemoved) {
   EXPECT_FALSE(network.finds(1));
 }
 
-TEST(Restore, WouldCountWhatABusyTryHasBroughtBack) {
+TEST(Restore, ADryRunCountsAllHoweverEarlyItsFirstTryEnded) {
   BackedUpNetwork network;
   network.add(1, {.name = "1"});
   const Backup backup = network.back_up();
   const PublisherKey key(RecordNetwork::kOurKey);
   Node& node = network.node(kOurs);
-  size_t miscounted = 0;
+  const auto bring_back = [&](const CopiedItem& item, Duration allowed, Absorbing mode) {
+    return network.world.run(node.restorer().bring_back(item, &key, &node.records(), network.in(allowed, kOurs), mode));
+  };
+  size_t busy = 0;
   for (Duration limit = 1ms; limit < 1s; limit = limit * 5 / 4) {
     network.end(1);
     size_t counted = 0;
     for (const CopiedItem& item : backup) {
-      for (const Duration allowed : {limit, Duration(10s)}) {
-        const Outcome<Absorbed> absorbed =
-            network.world.run(node.restorer().bring_back(item, &key, &node.records(), network.in(allowed, kOurs)));
-        counted += absorbed ? absorbed->brought_back : 0;
-      }
+      busy += bring_back(item, limit, Absorbing::dry_run) ? 0 : 1;
+      counted += bring_back(item, 10s, Absorbing::dry_run)->brought_back;
+    }
+    ASSERT_EQ(counted, 1);
+    ASSERT_FALSE(network.finds(1));
+    for (const CopiedItem& item : backup) {
+      bring_back(item, limit, Absorbing::merge);
+      ASSERT_TRUE(bring_back(item, 10s, Absorbing::merge));
     }
     ASSERT_TRUE(network.finds(1));
-    miscounted += counted == 1 ? 0 : 1;
   }
-  // An expected failure: see journal/bugs/restore-counts-only-the-last-try.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(miscounted, 0), "miscounted");
+  EXPECT_GT(busy, 0);
 }
 
 TEST(Restore, CarriesARecordThatIsLargerThanAMessage) {
