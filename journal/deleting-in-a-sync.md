@@ -18,7 +18,7 @@ night expects them back in the morning, and would get "skipped" for each.
 A note is saved before its listing. So the flag must outlast the returning file's note, and is cleared only once the listing is live. Otherwise a
 sync that broke off between the two would skip that file ever after.
 
-The texts go to the undo file first, and a withdrawn thumbnail stays in the note. So a wrong deletion can be undone.
+The texts and a withdrawn thumbnail stay in the note. So the next sync undoes a wrong deletion.
 
 ## Which listings
 
@@ -35,7 +35,26 @@ At first no failed file stopped the deleting, since one picture without features
 | A file was renamed and damaged, and its listing went. | An unlisted file that cannot be read stops it, unless it merely has no features. |
 | A subfolder's disk was not mounted, and all its listings went. | An empty or linked subfolder stops it. This needs names that are paths. |
 | `remove --name` of a deleted file succeeded without a tombstone, and the picture returned with its file. | It writes one. |
-| Two folders shared a listing, or two manifests a folder, and one deleted the other's. | Open. A note names one collection. |
+| Two folders shared a listing, or two manifests a folder, and one deleted the other's. | See below. |
+
+## Only what can come back, and only what nobody else has
+
+Four losses remained: another folder's listing, a second manifest's listing, the texts of a file that returns, and those of a renamed rescan.
+They had one cause. Every other step of a sync ends a listing only if its texts live on, and `--delete` was exempt. It relied on a local undo file, which
+needs the path of a file that is gone. So it now follows the same rule: **a listing ends only if every source that had it has let go, and its texts stay where its next picture will find them.**
+Sixteen cases in `tests/end_to_end/test_mirroring.py` failed before that.
+
+| question | options | chosen |
+| --- | --- | --- |
+| Who has a listing? | The last to sync it: the loss. The first: the same loss, the other way round. A flag "shared": nothing could ever clear it. A claim for each folder and manifest | Claims, about 25 bytes each |
+| Is another claim stale? | Look for its folder on the disk. But a folder that has moved looks like a disk that is not mounted, and another host cannot be seen | Keep the listing. `--take-over` settles a whole folder at once |
+| Does a claim go when its file does? | Then the sync would name the kept listing only once, and `--take-over` could not find it | It stays, as lapsed |
+| Where are the texts kept? | The undo file is local, and no plan reads it. The tombstone is public | The encrypted note, whose limit rose to 8 KiB for the longest texts |
+| A renamed rescan | Handing texts over by look alone gives them to another filling of the same form | Keep the listing, and print the command that gives the texts. If it was deleted earlier, the new file is in doubt |
+
+`--force` overrides neither doubt. It is often in a cron job for the limit below, and would then bring the losses back.
+
+Two folders that first sync one listing at the same moment can overwrite each other's claim. The loser's next sync adds it again, and brings back listing and texts if they went meanwhile.
 
 ## The limit of a half
 

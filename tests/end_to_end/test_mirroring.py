@@ -1,10 +1,12 @@
 """`mosaic publish --delete` and `mosaic list --csv`."""
 
+import base64
 import json
 import shutil
 from pathlib import Path
 
 import pytest
+from advice import follow, settle
 from proxy import BUSY, before_first_write, proxying
 from test_syncs import client, peer, scan  # noqa: F401
 
@@ -26,9 +28,9 @@ def names(client):
     return sorted(listing.name for listing in client.listings())
 
 
-def write_manifest(*files):
-    Path("m.csv").write_text("file,title\n" + "".join(f"{file},A title\n" for file in files))
-    return "--manifest", "m.csv"
+def write_manifest(*files, name="m.csv"):
+    Path(name).write_text("file,title\n" + "".join(f"{file},A title\n" for file in files))
+    return "--manifest", name
 
 
 def test_only_this_folders_missing_files_go_and_only_when_asked(peer, client, scan, folder):
@@ -61,7 +63,6 @@ def test_a_file_that_returns_is_published_again_as_it_was(peer, client, scan, fo
     peer.run("publish", "f")
     assert names(client) == ALL
     assert client.thumbnail(first) is None
-    peer.run("publish", "f", "--manifest", *Path("state/mosaic/undo").iterdir())
     assert list(client.listings(name="1.tif")) == [first]
 
 
@@ -110,6 +111,95 @@ def test_a_file_that_may_only_be_out_of_sight_goes_only_by_force(peer, client, s
     assert names(client) == [*ALL, "box/deep/5.tif"]
     peer.run("publish", "f", "--delete", "--force", check=False)
     assert names(client) == ALL
+
+
+@pytest.mark.parametrize("syncs", [["g", "f"], ["f", "g"], ["f g"]], ids=" then ".join)
+def test_what_two_folders_have_goes_with_the_last_of_them(peer, client, folder, syncs):
+    shutil.copytree(folder, "g")
+    for folders in syncs:
+        peer.run("publish", *folders.split())
+    (folder / "1.tif").unlink()
+    assert "another folder or manifest has it too" in peer.run("publish", "f", "--delete").stdout
+    assert names(client) == ALL
+    Path("g/1.tif").unlink()
+    peer.run("publish", "g", "--delete")
+    assert names(client) == ALL[1:]
+
+
+def test_a_manifest_deletes_only_its_own_rows_and_missing_files(peer, client, folder):
+    peer.run("publish", "f", *write_manifest(*ALL[2:], name="second.csv"))
+    for rows in (ALL[:3], ALL[:2]):
+        peer.run("publish", "f", "--delete", *write_manifest(*rows))
+        assert names(client) == ALL
+    peer.run("publish", "f", "--delete", *write_manifest("4.tif", name="second.csv"))
+    assert names(client) == ["1.tif", "2.tif", "4.tif"]
+    (folder / "4.tif").unlink()
+    peer.run("publish", "f", "--delete", "--manifest", "m.csv")
+    assert names(client) == ALL[:2]
+
+
+def test_a_folder_that_has_moved_takes_over_once(peer, client, folder):
+    peer.run("publish", folder.rename("g"))
+    Path("g/1.tif").unlink()
+    assert "add --take-over" in peer.run("publish", "g", "--delete").stdout
+    peer.run("publish", "g", "--delete", "--take-over")
+    Path("g/2.tif").unlink()
+    peer.run("publish", "g", "--delete")
+    assert names(client) == ALL[2:]
+
+
+@pytest.mark.parametrize(("name", "picture"), [("1.tif", 1), ("one.tif", 1), ("1.tif", 1.1), ("one.tif", 1.1)])
+def test_the_longest_texts_return_with_a_deleted_picture_or_its_rescan(peer, client, scan, folder, name, picture):
+    texts = {"title": "t" * 2048, "url": "http://e.org/".ljust(2048, "u"), "rights": "r" * 1024}
+    client.edit(next(client.listings(name="1.tif")).id, name="1.tif", **texts)
+    (folder / "1.tif").unlink()
+    peer.run("publish", "f", "--delete")
+    scan(f"f/{name}", picture)
+    if (name, picture) == ("one.tif", 1.1):
+        settle(peer, {"f/one.tif": "ttt"}, "f")
+    peer.run("publish", "f", "--delete")
+    (back,) = client.listings(name=name)
+    assert {key: getattr(back, key) for key in texts} == texts
+
+
+def test_a_file_that_its_row_names_returns_with_its_texts(peer, client, scan):
+    rows = ["file,listing name\n", *(f"{scan(f'f/{n}/scan.tif', n)},INV-{n}\n" for n in (1, 2, 3))]
+    command = ("publish", "f", "--delete", "--manifest", "m.csv")
+    for count, texts in ((3, ["--rights", "CC0"]), (2, []), (3, [])):
+        Path("m.csv").write_text("".join(rows[: count + 1]))
+        peer.run(*command, *texts)
+        assert [listing.rights for listing in client.listings()] == ["CC0"] * count
+    Path("f/3/scan.tif").unlink()
+    assert "its disk may only be away" in peer.run(*command, check=False).stderr
+
+
+@pytest.mark.parametrize("is_synced_first", [False, True])
+def test_a_listing_stays_until_its_renamed_rescan_has_its_texts(peer, client, scan, folder, is_synced_first):
+    (folder / "1.tif").unlink()
+    scan("f/one.tif", 1.1)
+    if is_synced_first:
+        peer.run("publish", "f")
+    done = peer.run("publish", "f", "--delete", "--replace", "--json", check=False)
+    assert (done.returncode, names(client)) == (1, [*ALL, "one.tif"])
+    follow(peer, json.loads(done.stdout)["gone"][0])
+    peer.run("publish", "f", "--delete")
+    assert {one.name: one.rights for one in client.listings()} == dict.fromkeys([*ALL[1:], "one.tif"], "CC0")
+
+
+@pytest.mark.parametrize("by", ["name", "id"])
+def test_a_removal_erases_the_texts_that_a_deletion_kept(peer, client, folder, by):
+    def notes():
+        page = peer.request("GET", "/v1/notes?kind=listing").json()
+        assert not page["next"]
+        return b"".join(base64.b64decode(note["value"]) for note in page["notes"])
+
+    (first,) = client.listings(name="1.tif")
+    client.edit(first.id, name="1.tif", title="A secret")
+    (folder / "1.tif").unlink()
+    peer.run("publish", "f", "--delete")
+    assert b"A secret" in notes()
+    peer.run("remove", getattr(first, by))
+    assert b"A secret" not in notes()
 
 
 def test_part_of_a_folder_is_refused(peer, client, folder):

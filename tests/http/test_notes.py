@@ -43,7 +43,7 @@ def test_the_most_and_largest_notes_come_back_once_each(apis):
 TOO_LARGE = {
     "kind": body_of("k" * 65, {"a": b"1"}),
     "key": body_of("refused", {"a": b"1", "k" * 1201: b"1"}),
-    "value": body_of("refused", {"a": b"1", "b": bytes(4097)}),
+    "value": body_of("refused", {"a": b"1", "b": bytes(8193)}),
     "count": body_of("refused", {str(number): b"1" for number in range(1001)}),
 }
 MALFORMED = {

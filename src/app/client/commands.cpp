@@ -101,6 +101,8 @@ class Commands {
         "Publish unchanged files too, those that you removed and, without --replace, withdrawn thumbnails");
     command.add_flag("--delete", options.deletes,
                      "Remove the folder's listings whose file or row is gone. --force then only overrides its doubts");
+    command.add_flag("--take-over", options.takes_over,
+                     "Say that no other folder or manifest has these listings any more, as after a move");
     command.add_flag("--dry-run", options.dry_run, "Only show what would be published and removed");
     command.add_flag("--no-thumbnails", options.no_thumbnails,
                      "Send no small copy of the picture, and withdraw earlier ones");

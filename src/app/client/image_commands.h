@@ -34,6 +34,7 @@ struct PublishOptions {
   bool force = false;
   bool deletes = false;
   bool deletes_despite_doubts = false;
+  bool takes_over = false;
   bool dry_run = false;
   bool no_thumbnails = false;
   unsigned jobs = kWritesAtATime;

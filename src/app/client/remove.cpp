@@ -65,13 +65,15 @@ void add_to(Json& sum, Json part) {
 
 using NamesOfImages = std::map<search::ImageId, std::set<std::string>>;
 
-NamesOfImages read_names(PeerClient& peer, const std::set<search::ImageId>& ids) {
+NamesOfImages read_names(PeerClient& peer, const std::set<search::ImageId>& ids, sync::Survey& survey) {
   NamesOfImages images;
   for (const search::ImageId id : ids) {
-    const Json record = peer.own_record(id.text());
+    survey.read_record(peer, id);
     std::set<std::string>& names = images[id];
-    for (const Json& listing : record.at("listings")) {
-      names.insert(listing["name"].get<std::string>());
+    for (const sync::Entry& entry : survey.of(id)) {
+      if (entry.live) {
+        names.insert(entry.live->name);
+      }
     }
   }
   return images;
@@ -126,12 +128,22 @@ Rejected not_listed(const InputFile& file, const Json& counts) {
   return {"not_found", message};
 }
 
+// Returns whether --delete has ended that listing.
+bool erase_texts_if_deleted(PeerClient& peer, const sync::Entry& entry) {
+  std::optional<sync::Note> note =
+      entry.ending == sync::Ending::replaced ? sync::read_note(peer, entry.key) : std::nullopt;
+  if (note && std::exchange(note->texts_when_gone, {}) != sync::Texts()) {
+    sync::save_note(peer, entry.key, *note);
+  }
+  return note && note->is_gone;
+}
+
 // What --delete has ended would otherwise return with its file.
 void remove_deleted_for_good(PeerClient& peer, const std::string& name) {
   sync::Survey survey;
   survey.read_endings(peer, {.name = name});
   for (const sync::Entry& entry : survey.named(sync::tag_of(name))) {
-    if (entry.ending == sync::Ending::replaced && sync::is_noted_as_gone(peer, entry.key)) {
+    if (erase_texts_if_deleted(peer, entry)) {
       remove_all(peer, {{entry.key.image, {}}}, name);
     }
   }
@@ -259,14 +271,16 @@ class Removal {
     Json counts;
     // Another target has one of its images.
     bool is_shared = false;
+    bool was_deleted = false;
     std::optional<Rejected> unread;
   };
 
   // A bin or a snapshot also holds copies of pictures that are published from elsewhere, and unreadable files.
   bool is_published_from_system_folder(const InputFile& file, BatchWorker& worker) {
     try {
+      sync::Survey survey;
       for (const auto& [id, names] :
-           read_names(worker.peer, possible_ids(file, reader_, worker.extractors, looks_).ids)) {
+           read_names(worker.peer, possible_ids(file, reader_, worker.extractors, looks_).ids, survey)) {
         for (const std::string& name : names) {
           if (name.find(file.system_folder + '/') != std::string::npos) {
             return true;
@@ -313,7 +327,15 @@ class Removal {
 
   // Returns the names that they had.
   std::set<std::string> remove_images(PeerClient& peer, const std::set<search::ImageId>& ids, Result& result) {
-    NamesOfImages images = read_names(peer, ids);
+    sync::Survey survey;
+    NamesOfImages images = read_names(peer, ids, survey);
+    for (const search::ImageId id : ids) {
+      for (const sync::Entry& entry : survey.of(id)) {
+        if (!options_.under || entry.key.name == sync::tag_of(*options_.under)) {
+          result.was_deleted |= erase_texts_if_deleted(peer, entry);
+        }
+      }
+    }
     std::set<std::string> names;
     {
       const std::lock_guard lock(mutex_);
@@ -357,7 +379,7 @@ class Removal {
     if (namesakes > 0) {
       result.counts["others_of_this_name"] = namesakes;
     }
-    if (result.counts["removed"] != 0 || (options_.keep_out && !result.unread)) {
+    if (result.counts["removed"] != 0 || ((options_.keep_out || result.was_deleted) && !result.unread)) {
       return result.counts;
     }
     if (result.is_shared) {

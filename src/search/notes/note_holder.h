@@ -26,7 +26,7 @@ enum class ShardEnd : uint8_t { reached = 1, not_reached = 2 };
 void answer_with_notes(storage::DiskStore& store, dht::Key key, std::string_view question, std::string& out);
 
 // With so many, a write of the largest notes still fits one message.
-inline constexpr size_t kMaxNotesPerMessage = 40;
+inline constexpr size_t kMaxNotesPerMessage = 20;
 
 // A probe is never stored. It has this name, and one NoteOffer for each note that its writer wants to send.
 inline constexpr std::string_view kNoteProbeName{&kNoteKind, 1};

@@ -20,7 +20,7 @@ inline constexpr char kNoteKind = 'n';
 struct Note {
   static constexpr size_t kMaxKindBytes = 64;
   static constexpr size_t kMaxKeyBytes = 1200;
-  static constexpr size_t kMaxValueBytes = 4096;
+  static constexpr size_t kMaxValueBytes = 8192;
 
   // The notes of one kind can be read without the others.
   std::string kind;

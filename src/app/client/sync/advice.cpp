@@ -12,6 +12,7 @@ using Kind = Doubt::Kind;
 
 // More would only hide the message.
 constexpr size_t kMostChoices = 4;
+const Texts kNoTexts;
 constexpr const char* kSyncItFirst = ". If that is in another folder, sync that first";
 
 // A message is UTF-8, and a path need not be.
@@ -74,6 +75,10 @@ class Advice {
         offer(fmt::format("it is to be published{}", all_pages), alone(nullptr, false));
         offer("it is to stay out", keep_out());
         break;
+      case Kind::like_deleted:
+        offer_choices();
+        offer("it is another work", alone(&kNoTexts, false));
+        break;
       case Kind::two_sets_of_texts:
       case Kind::shared_page:
         offer_choices();
@@ -96,6 +101,13 @@ class Advice {
         offer_endings(all_pages);
         break;
     }
+    return {{"message", message_}, {"advice", offers_}};
+  }
+
+  Json give_for_orphan(const std::string& name) {
+    message_ = fmt::format("{} has its look, and lacks its texts", as_utf8(path_));
+    offer("that is its rescan", alone(&doubt_.choices.front(), false));
+    offer("it is to go with its texts", command_to_remove(doubt_.other->image, name, peer_));
     return {{"message", message_}, {"advice", offers_}};
   }
 
@@ -195,6 +207,20 @@ Json explain(std::span<const Doubt> doubts, const Selection& selection, size_t p
   return Advice(doubts, selection, position, options, peer).give();
 }
 
+Json explain_possible_rescan(const Entry& orphan, const Texts& texts, const Selection& selection, size_t position,
+                             const PublishOptions& options, const PeerOptions& peer) {
+  const Doubt doubt{.kind = Kind::like_deleted, .other = orphan.key, .choices = {texts}};
+  return Advice({&doubt, 1}, selection, position, options, peer).give_for_orphan(orphan.live->name);
+}
+
+Json explain_other_claim(const Entry& orphan, const PeerOptions& peer) {
+  const std::string command = command_to_remove(orphan.key.image, orphan.live->name, peer);
+  return {{"message", fmt::format("another folder or manifest has it too. If this one has taken that one's place, add "
+                                  "--take-over. If it is to go anyway, run `{}`",
+                                  command)},
+          {"advice", {{{"if", "it is to go anyway"}, {"run", command}}}}};
+}
+
 std::string reason_for(const Doubt& doubt) {
   switch (doubt.kind) {
     case Kind::damaged:
@@ -205,6 +231,8 @@ std::string reason_for(const Doubt& doubt) {
       return "you removed this picture under another name";
     case Kind::like_removed:
       return fmt::format("it has the name or the look of {}, which you removed", doubt.other->image.text());
+    case Kind::like_deleted:
+      return fmt::format("it has the look of {}, whose file is gone, and lacks its texts", doubt.other->image.text());
     case Kind::two_sets_of_texts:
       return "the picture has several sets of texts";
     case Kind::shared_page:

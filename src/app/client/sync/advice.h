@@ -13,5 +13,9 @@ Json explain(std::span<const Doubt> doubts, const Selection& selection, size_t p
              const PeerOptions& peer);
 // A few words on why the doubt keeps a listing.
 std::string reason_for(const Doubt& doubt);
+// The same for a listing whose file is gone, and that --delete keeps. The file at `position` may need `texts`.
+Json explain_possible_rescan(const Entry& orphan, const Texts& texts, const Selection& selection, size_t position,
+                             const PublishOptions& options, const PeerOptions& peer);
+Json explain_other_claim(const Entry& orphan, const PeerOptions& peer);
 
 }  // namespace mosaic::app::client::sync

@@ -50,6 +50,18 @@ struct Listing {
   bool operator==(const Listing&) const = default;
 };
 
+// Says that a folder, or one manifest of it, has a listing's file.
+struct Claim {
+  Collection collection{};
+  // Zero if no sync of the collection has had a row for it.
+  Place manifest{};
+  Place place{};
+  // --delete has found the file or the row gone.
+  bool has_lapsed = false;
+
+  bool operator==(const Claim&) const = default;
+};
+
 // What the last sync of a listing knew of its file. It is saved before the listing, and outlasts it.
 struct Note {
   Collection collection{};
@@ -64,6 +76,10 @@ struct Note {
   bool is_moving = false;
   // A sync has begun to end it because its file was gone, so that ending keeps no file out.
   bool is_gone = false;
+  // Those that it had then, for the day when the file returns.
+  Texts texts_when_gone;
+  // --delete ends the listing only once all have lapsed.
+  std::vector<Claim> claims;
 
   bool operator==(const Note&) const = default;
 };

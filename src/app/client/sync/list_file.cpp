@@ -6,18 +6,24 @@ namespace {
 
 using Kind = Doubt::Kind;
 
+// Bounds a note, though a container gets a new host name for each sync.
+constexpr size_t kMostClaims = 64;
+
+// REQUIRES: it is live or was deleted.
+const Texts& last_texts(const Entry& entry) { return entry.live ? entry.live->texts : entry.note->texts_when_gone; }
+
 std::vector<Texts> texts_of(const Entries& entries) {
   std::set<Texts> texts;
   for (const Entry* entry : entries) {
-    texts.insert(entry->live->texts);
+    texts.insert(last_texts(*entry));
   }
   return {texts.begin(), texts.end()};
 }
 
 // Nothing if they differ, or if there are none.
 std::optional<std::string> shared_text(const Entries& entries, size_t text) {
-  const auto agrees = [&](const Entry& entry) { return entry.live->texts[text] == entries.front()->live->texts[text]; };
-  return !entries.empty() && all(entries, agrees) ? std::optional(entries.front()->live->texts[text]) : std::nullopt;
+  const auto agrees = [&](const Entry& entry) { return last_texts(entry)[text] == last_texts(*entries.front())[text]; };
+  return !entries.empty() && all(entries, agrees) ? std::optional(last_texts(*entries.front())[text]) : std::nullopt;
 }
 
 bool was_deleted(const Entry& entry) { return !entry.live && entry.note && entry.note->is_gone; }
@@ -115,7 +121,7 @@ class FileListing {
     if (!is_settled) {
       begin_moves(sources, listing);
     }
-    note(key, note_for(own, listing.is_withdrawn));
+    note(key, note_for(page, own, listing.is_withdrawn));
     if (own.live != listing || file_.must_be_sent) {
       writes_.push_back({.kind = Write::Kind::put, .file = now_.place_of(file_), .key = key, .listing = listing});
     }
@@ -127,7 +133,7 @@ class FileListing {
       const Key key{name_, removed->key.image};
       const bool is_noted = any(now_.holdings.of(key.image), [](const Entry& one) { return one.note.has_value(); });
       if (removed->key == key ? !is_ours(*removed) : !is_noted) {
-        Note ours = note_for(*removed, removed->note && removed->note->is_withdrawn);
+        Note ours = note_for(page, *removed, removed->note && removed->note->is_withdrawn);
         ours.features_version -= key.image == page.id ? 0 : 1;
         note(key, ours);
       }
@@ -228,15 +234,45 @@ class FileListing {
     return pages;
   }
 
+  // What --delete has ended, and whose texts the page gets back. A look alone only raises a doubt.
+  Entries deleted_listings_of(const Page& page, const Entries& entries) {
+    const auto has_kept_texts = [&](const Entry& entry) {
+      const auto is_kept = [&](size_t text) { return !last_texts(entry)[text].empty(); };
+      return was_deleted(entry) && !entry.is_removed() && std::ranges::any_of(left_out(file_), is_kept);
+    };
+    const auto has_this_name = [&](const Entry& entry) { return entry.key.name == name_; };
+    Entries same = those(entries, has_kept_texts);
+    if (any(entries, &Entry::is_live) || any(those(entries, was_deleted), has_this_name)) {
+      return those(same, has_this_name);
+    }
+    if (!same.empty() || any(earlier_, [&](const Entry& entry) { return now_.is_like(file_, page, entry); })) {
+      return same;
+    }
+    const Entries alike = those(now_.lookalikes(file_, page), [&](const Entry& entry) {
+      return has_kept_texts(entry) && !is_held(entry) && !any(now_.holdings.of(entry.key.image), &Entry::is_live) &&
+             (has_this_name(entry) || !any(now_.holdings.named(entry.key.name), &Entry::is_live));
+    });
+    const Entries named =
+        those(alike, [&](const Entry& one) { return has_this_name(one) && may_be_earlier_image(one, file_); });
+    if (named.empty() && !alike.empty() && !now_.run.force) {
+      throw Doubt{.kind = Kind::like_deleted, .other = alike.front()->key, .choices = texts_of(alike)};
+    }
+    return named;
+  }
+
   Listing listing_for(const Page& page, const Entries& entries, const Entries& sources) {
     const Entries copies = those(entries, &Entry::is_live);
     const Entries donors = donors_of(page, copies, sources);
-    const Entries models = !donors.empty() ? donors : copies.empty() ? pages_joined_by(page) : of_this_document(copies);
+    const Entries deleted = donors.empty() ? deleted_listings_of(page, entries) : Entries();
+    const Entries models = !donors.empty()    ? donors
+                           : !deleted.empty() ? deleted
+                           : copies.empty()   ? pages_joined_by(page)
+                                              : of_this_document(copies);
     Listing listing{.name = file_.name};
     for (size_t text = 0; text < listing.texts.size(); ++text) {
       const std::optional<std::string> chosen = file_.given[text] ? file_.given[text] : shared_text(models, text);
-      if (!chosen && !donors.empty()) {
-        throw Doubt{.kind = Kind::two_sets_of_texts, .choices = texts_of(donors)};
+      if (!chosen && !(donors.empty() && deleted.empty())) {
+        throw Doubt{.kind = Kind::two_sets_of_texts, .choices = texts_of(models)};
       }
       listing.texts[text] = chosen.value_or("");
     }
@@ -300,7 +336,32 @@ class FileListing {
     }
   }
 
-  Note note_for(const Entry& own, bool is_withdrawn) const {
+  // Several folders of one command may have the page under this name.
+  std::vector<Claim> claims_for(const Page& page, const Entry& own) const {
+    std::vector<Claim> claims = own.note && !now_.run.takes_over ? own.note->claims : std::vector<Claim>();
+    for (const File* file : now_.holders_of(page.id)) {
+      if (now_.name_of(*file) != name_) {
+        continue;
+      }
+      const Claim fresh{file->collection, file->manifest, file->place};
+      // A sync without a manifest adds nothing to the word of one with it.
+      const auto covers_it = [&](const Claim& claim) {
+        return claim.collection == fresh.collection && fresh.manifest == Place{} && !claim.has_lapsed;
+      };
+      const auto same = std::ranges::find_if(claims, [&](const Claim& claim) {
+        return claim.collection == fresh.collection && (claim.manifest == fresh.manifest || claim.manifest == Place{});
+      });
+      if (same != claims.end()) {
+        *same = fresh;
+      } else if (std::ranges::none_of(claims, covers_it)) {
+        claims.insert(claims.begin(), fresh);
+      }
+    }
+    claims.resize(std::min(claims.size(), kMostClaims));
+    return claims;
+  }
+
+  Note note_for(const Page& page, const Entry& own, bool is_withdrawn) const {
     return {.collection = file_.collection,
             .place = file_.place,
             .file_bytes = file_.bytes,
@@ -308,7 +369,9 @@ class FileListing {
             .pages = static_cast<uint32_t>(file_.pages.size()),
             .features_version = vision::kFeaturesVersion,
             .is_withdrawn = is_withdrawn,
-            .is_gone = was_deleted(own)};
+            .is_gone = was_deleted(own),
+            .texts_when_gone = was_deleted(own) && !own.is_removed() ? last_texts(own) : Texts(),
+            .claims = claims_for(page, own)};
   }
 
   void note(Key key, const Note& note) {

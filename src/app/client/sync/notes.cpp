@@ -24,6 +24,30 @@ Json read_page(PeerClient& peer, const char* kind, const Parameter& where) {
   return peer.call({.target = with_parameters("/v1/notes", {{"kind", std::string(kind)}, where})}, "notes");
 }
 
+std::optional<Note> note_in(const Json& item) {
+  wire::Note encoded;
+  if (!encoded.ParseFromString(value_of(item))) {
+    return std::nullopt;
+  }
+  Note note{.collection = Collection{encoded.collection()},
+            .place = Place{encoded.place()},
+            .file_bytes = encoded.file_bytes(),
+            .since = encoded.since(),
+            .pages = encoded.pages(),
+            .features_version = encoded.features_version(),
+            .is_withdrawn = encoded.withdrawn(),
+            .is_moving = encoded.moving(),
+            .is_gone = encoded.gone()};
+  if (std::cmp_equal(encoded.texts_size(), note.texts_when_gone.size())) {
+    std::ranges::copy(encoded.texts(), note.texts_when_gone.begin());
+  }
+  for (const wire::Claim& claim : encoded.claims()) {
+    note.claims.push_back(
+        {Collection{claim.collection()}, Place{claim.manifest()}, Place{claim.place()}, claim.lapsed()});
+  }
+  return note;
+}
+
 }  // namespace
 
 void read_notes(PeerClient& peer, Holdings& into) {
@@ -34,26 +58,23 @@ void read_notes(PeerClient& peer, Holdings& into) {
       const std::string key = item.at("key");
       const std::optional<ImageId> image = ImageId::parse(key.substr(0, kDigitsOfId));
       const std::optional<NameTag> name = image ? search::from_hex<NameTag>(key.substr(kDigitsOfId)) : std::nullopt;
-      if (wire::Note note; name && note.ParseFromString(value_of(item))) {
-        into.note({*name, *image}, {.collection = Collection{note.collection()},
-                                    .place = Place{note.place()},
-                                    .file_bytes = note.file_bytes(),
-                                    .since = note.since(),
-                                    .pages = note.pages(),
-                                    .features_version = note.features_version(),
-                                    .is_withdrawn = note.withdrawn(),
-                                    .is_moving = note.moving(),
-                                    .is_gone = note.gone()});
+      if (const std::optional<Note> note = note_in(item); name && note) {
+        into.note({*name, *image}, *note);
       }
     }
     after = page.at("next");
   } while (!after.empty());
 }
 
-bool is_noted_as_gone(PeerClient& peer, Key key) {
+std::optional<Note> read_note(PeerClient& peer, Key key) {
   const Json notes = read_page(peer, kListingKind, {"key", text_of(key)}).at("notes");
-  wire::Note note;
-  return !notes.empty() && note.ParseFromString(value_of(notes.front())) && note.gone();
+  return notes.empty() ? std::nullopt : note_in(notes.front());
+}
+
+void save_note(PeerClient& peer, Key key, const Note& note) {
+  NoteBatch notes;
+  notes.add(key, note);
+  notes.save(peer);
 }
 
 std::optional<Look> read_look(PeerClient& peer, ImageId image) {
@@ -74,6 +95,16 @@ void NoteBatch::add(Key key, const Note& note) {
   encoded.set_withdrawn(note.is_withdrawn);
   encoded.set_moving(note.is_moving);
   encoded.set_gone(note.is_gone);
+  if (note.texts_when_gone != Texts()) {
+    encoded.mutable_texts()->Assign(note.texts_when_gone.begin(), note.texts_when_gone.end());
+  }
+  for (const Claim& claim : note.claims) {
+    wire::Claim& added = *encoded.add_claims();
+    added.set_collection(static_cast<uint64_t>(claim.collection));
+    added.set_manifest(static_cast<uint64_t>(claim.manifest));
+    added.set_place(static_cast<uint64_t>(claim.place));
+    added.set_lapsed(claim.has_lapsed);
+  }
   notes_.push_back(item_of(kListingKind, text_of(key), encoded.SerializeAsString()));
 }
 

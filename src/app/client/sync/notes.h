@@ -8,7 +8,8 @@
 namespace mosaic::app::client::sync {
 
 void read_notes(PeerClient& peer, Holdings& into);
-bool is_noted_as_gone(PeerClient& peer, Key key);
+std::optional<Note> read_note(PeerClient& peer, Key key);
+void save_note(PeerClient& peer, Key key, const Note& note);
 std::optional<Look> read_look(PeerClient& peer, ImageId image);
 
 class NoteBatch {

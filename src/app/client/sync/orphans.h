@@ -7,7 +7,7 @@
 namespace mosaic::app::client::sync {
 
 // Throws CommandError if --delete is refused, or leaves some. REQUIRES: the plan has been carried out.
-void settle_orphans(const Selection& selection, const Plan& plan, Survey& survey, const PublishOptions& options,
-                    Workers& workers, Batch& batch);
+void settle_orphans(const Selection& selection, const Plan& plan, Survey& survey, Likeness& likeness,
+                    const PublishOptions& options, Workers& workers, Batch& batch);
 
 }  // namespace mosaic::app::client::sync

@@ -39,6 +39,8 @@ struct File {
   GivenTexts given;
   Collection collection{};
   Place place{};
+  // Of the one that has its row, or zero.
+  Place manifest{};
   uint64_t bytes = 0;
   // Another picture in its format would hardly have the same length.
   bool is_compressed = false;
@@ -64,6 +66,8 @@ struct Run {
   bool replace = false;
   bool force = false;
   bool no_thumbnails = false;
+  // The claims of other folders and manifests end.
+  bool takes_over = false;
   // The user gave this one file, and so says "yes, this one".
   bool is_alone = false;
   // The user says that these belong to the files whose names they have or had. Nothing else tells an earlier scan
@@ -105,6 +109,7 @@ struct Doubt {
     removed_twin,
     removed_elsewhere,
     like_removed,
+    like_deleted,
     two_sets_of_texts,
     shared_page,
     name_column,

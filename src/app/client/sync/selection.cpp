@@ -134,6 +134,7 @@ File Selection::file_for(size_t position, const ManifestRow* row) const {
                                                                                      : Naming::option,
             .collection = is_remote ? collection_of_urls() : collection_of(resolved(folders[position]), naming_),
             .place = place_of(input.path),
+            .manifest = manifest_,
             .is_compressed = !is_remote && is_compressed_without_checksum(input.path)};
   std::ranges::transform(kLabelTexts, file.given.begin(), [&](const auto& field) {
     const std::optional<std::string>& by_flag = options_.label.*field.second;
@@ -155,6 +156,7 @@ Collection Selection::collection_of_urls() const {
 void Selection::take_manifest(Batch& batch) {
   const Manifest manifest = read_manifest(options_.manifest, options_.manifest_encoding, options_.is_only_encoding);
   note_unused_columns(manifest);
+  manifest_ = place_of(options_.manifest);
   if (std::ranges::any_of(manifest.rows, [](const ManifestRow& row) { return !row.label.name.empty(); })) {
     naming_by_rows_ = manifest.has_short_name_heading ? Naming::name_column : Naming::listing_name_column;
     naming_ += std::string(2, '\0') + resolved_file(options_.manifest).string();
@@ -255,15 +257,14 @@ void Selection::apply_rows(const Manifest& manifest, Batch& batch) {
 
 // A name that the manifest also gives to another file stands for neither, even if that file is not given now.
 void Selection::note_names_in(const Manifest& manifest) {
-  std::map<std::string, std::set<std::string>> files_of_name;
   for (const ManifestRow& row : manifest.rows) {
     if (!row.label.name.empty()) {
-      files_of_name[prefixed(row.label.name)].insert(row.file);
+      files_of_name_[prefixed(row.label.name)].insert(row.file);
       unread_names_.insert(prefixed(row.label.name));
     }
   }
   for (File& file : files) {
-    if (files_of_name[file.name].size() > 1) {
+    if (files_of_name_[file.name].size() > 1) {
       file.naming = Naming::shared;
     } else {
       unread_names_.erase(file.name);
@@ -333,18 +334,37 @@ void Selection::note_unread_files() {
   }
 }
 
-// A file that seems to have no row may have one of the bad ones.
-bool Selection::lacks_file_or_row_of(const Entry& entry) const {
-  return !names_.contains(entry.live->name) && whole_folders_.at(entry.note->collection).unreadable_part.empty() &&
-         !(has_bad_rows_ && unread_places_.contains(entry.note->place));
+bool Selection::speaks_for(const Claim& claim) const {
+  return whole_folders_.contains(claim.collection) &&
+         (claim.manifest == manifest_ || claim.manifest == Place{} || manifest_ == Place{});
 }
 
-UndoRow Selection::undo_row_for(const Entry& entry) const {
-  const std::string name = entry.live->name.substr(std::min(prefixed("").size(), entry.live->name.size()));
-  return {.file = from_anywhere(is_url(name) ? fs::path(name) : whole_folders_.at(entry.note->collection).path / name),
-          .name = naming_by_rows_ ? name : "",
-          .image = entry.key.image,
-          .texts = entry.live->texts};
+std::vector<Claim> Selection::review_claims(const Entry& entry) const {
+  std::vector<Claim> claims = entry.note->claims;
+  for (const Claim& seen : entry.note->claims) {
+    const auto folder = whole_folders_.find(seen.collection);
+    const bool has_file = unread_places_.contains(seen.place);
+    // A file that seems to have no row may have one of the bad ones.
+    if (folder == whole_folders_.end() || !folder->second.unreadable_part.empty() ||
+        names_.contains(entry.live->name) || (has_file && has_bad_rows_)) {
+      continue;
+    }
+    for (Claim& claim : claims) {
+      const bool is_file_gone = !has_file && !folder->second.is_of_urls && claim.place == seen.place;
+      claim.has_lapsed |= is_file_gone || options_.takes_over || (claim == seen && speaks_for(claim));
+    }
+  }
+  return claims;
+}
+
+fs::path Selection::path_of(const std::string& name, const fs::path& folder) const {
+  const auto rows = files_of_name_.find(name);
+  if (rows == files_of_name_.end() || rows->second.empty()) {
+    return from_anywhere(folder / name.substr(std::min(prefixed("").size(), name.size())));
+  }
+  const fs::path from_manifest = from_anywhere(options_.manifest.parent_path() / *rows->second.begin());
+  const bool is_in_folder = from_manifest.native().starts_with((from_anywhere(folder) / "").native());
+  return is_in_folder ? from_manifest : from_anywhere(folder / *rows->second.begin());
 }
 
 bool Selection::may_be_of_unread_file(const Entry& entry) const {

@@ -4,7 +4,6 @@
 #include "app/client/image_commands.h"
 #include "app/client/manifest.h"
 #include "app/client/sync/plan.h"
-#include "app/client/sync/undo_file.h"
 
 namespace mosaic::app::client::sync {
 
@@ -31,9 +30,13 @@ class Selection {
 
   // The collections of which no file was left out of the command.
   const std::map<Collection, WholeFolder>& whole_folders() const { return whole_folders_; }
-  // These two REQUIRE a live listing of one of those.
-  bool lacks_file_or_row_of(const Entry& entry) const;
-  UndoRow undo_row_for(const Entry& entry) const;
+  bool has_file_named(const std::string& name) const { return names_.contains(name); }
+  // Whether it is a claim of one of those, and of no other manifest than the command's.
+  bool speaks_for(const Claim& claim) const;
+  // The claims on a live listing, with those lapsed whose file or row is gone.
+  std::vector<Claim> review_claims(const Entry& entry) const;
+  // Where the file of that name would be in one of those folders.
+  std::filesystem::path path_of(const std::string& name, const std::filesystem::path& folder) const;
 
   // These three go together.
   std::vector<InputFile> inputs;
@@ -65,6 +68,9 @@ class Selection {
   std::map<std::filesystem::path, std::filesystem::path> unreadable_parts_;
   bool is_one_file_ = false;
   std::string naming_;
+  Place manifest_{};
+  // As the manifest gives them.
+  std::map<std::string, std::set<std::string>> files_of_name_;
   bool has_bad_rows_ = false;
   // Nothing if no row has a name.
   std::optional<Naming> naming_by_rows_;

@@ -31,6 +31,7 @@ class Sync {
         run_{.replace = options.replace,
              .force = options.force,
              .no_thumbnails = options.no_thumbnails,
+             .takes_over = options.takes_over,
              .is_alone = selection.is_one_file(),
              .earlier_scans = options.earlier_scans,
              .number = 1,
@@ -42,7 +43,7 @@ class Sync {
     batch_.run_pass_over_rest(workers_, std::bind_front(&Sync::take_file, this));
     carry_out_plans();
     batch_.run_pass_over_rest(workers_, [&](BatchWorker&, size_t position) { return result_of(position); });
-    settle_orphans(selection_, plan_, survey_, options_, workers_, batch_);
+    settle_orphans(selection_, plan_, survey_, looks_, options_, workers_, batch_);
   }
 
  private:
