@@ -74,6 +74,7 @@ class Commands {
     command.add_option("--iiif", options.iiif, "Publish the pictures of this IIIF manifest or collection")
         ->type_name("URL")
         ->excludes(manifest);
+    add_allowed_hosts(command, options.allowed_hosts);
     command.add_option("--encoding", options.manifest_encoding, "Of the manifest")
         ->capture_default_str()
         ->needs(manifest);
@@ -123,6 +124,7 @@ class Commands {
     command.add_option("--deadline-ms", options.deadline_ms, "Answer by then, in part if need be")->type_name("MS");
     command.add_flag("--exhaustive", options.exhaustive, "Look up every word");
     command.add_flag("--others-only", options.others_only, "Leave out your own listings");
+    add_allowed_hosts(command, options.allowed_hosts);
     add_jobs(command, options.jobs);
   }
 
@@ -243,6 +245,13 @@ class Commands {
       }
     });
     return command;
+  }
+
+  static void add_allowed_hosts(CLI::App& command, std::vector<std::string>& hosts) {
+    command
+        .add_option("--allow-host", hosts, "Fetch from this host of your own network, though a public one points to it")
+        ->type_name("HOST")
+        ->allow_extra_args(false);
   }
 
   static void add_jobs(CLI::App& command, unsigned& jobs) {

@@ -27,6 +27,8 @@ struct PublishOptions {
   std::filesystem::path manifest;
   // The URL of a IIIF manifest or collection, in the place of `manifest`.
   std::string iiif;
+  // As in a Link.
+  std::vector<std::string> allowed_hosts;
   std::string manifest_encoding = "UTF-8";
   bool is_only_encoding = false;
   bool replace = false;
@@ -42,6 +44,7 @@ struct PublishOptions {
 
 struct SearchOptions {
   std::vector<std::filesystem::path> paths;
+  std::vector<std::string> allowed_hosts;
   // Passed on to the peer, which checks them.
   std::string k;
   std::string min_score;

@@ -44,7 +44,8 @@ std::string status_of(const Json& answer) {
   return answer["partial"] == true ? "partial" : "unmatched";
 }
 
-vision::Features read_query(const InputFile& file, ExtractorPool& extractors, const vision::Reading& reading) {
+vision::Features read_query(const InputFile& file, ExtractorPool& extractors, const SearchOptions& options) {
+  const vision::Reading reading = reading_for_search(options.page, options.exhaustive, options.region);
   if (file.path != "-" && !is_url(file.path.native())) {
     return read_image(file, extractors, reading);
   }
@@ -52,7 +53,7 @@ vision::Features read_query(const InputFile& file, ExtractorPool& extractors, co
   if (file.path == "-") {
     download.read_standard_input();
   } else {
-    download.fetch(file.path);
+    download.fetch({.url = file.path, .allowed_hosts = options.allowed_hosts});
   }
   return read_image({.path = download.file()}, extractors, reading);
 }
@@ -68,8 +69,7 @@ Json ask(BatchWorker& worker, const InputFile& file, const SearchOptions& option
                                                                  {"exhaustive", options.exhaustive},
                                                                  {"exclude_publisher", excluded}})};
   if (!id) {
-    vision::Features features =
-        read_query(file, worker.extractors, reading_for_search(options.page, options.exhaustive, options.region));
+    vision::Features features = read_query(file, worker.extractors, options);
     if (options.page == 0 && features.paging.pages > 1) {
       fmt::print(stderr, "note: {}: searching by page {} of {}; --page chooses another\n",
                  printable(file.path.string()), features.paging.page, features.paging.pages);

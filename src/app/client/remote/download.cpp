@@ -1,6 +1,7 @@
 #include "app/client/remote/download.h"
 
-#include <fmt/core.h>
+#include <fcntl.h>
+#include <fmt/format.h>
 #include <spawn.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -9,8 +10,10 @@
 #include <fstream>
 
 #include "app/client/output.h"
+#include "app/client/remote/destination.h"
 #include "app/http/text.h"
 #include "app/peer/secret_files.h"
+#include "app/shell_word.h"
 #include "runtime/hash.h"
 
 namespace mosaic::app::client {
@@ -18,6 +21,7 @@ namespace {
 
 constexpr std::string_view kHiddenQuery = "?hidden-query-";
 constexpr size_t kMaxBytes = size_t{1} << 30;
+constexpr size_t kMostRedirects = 20;
 
 // Spreadsheets hold addresses as a browser shows them.
 std::string escaped(std::string_view url) {
@@ -29,7 +33,7 @@ std::string escaped(std::string_view url) {
   return text;
 }
 
-bool run(std::vector<std::string> command) {
+bool run(std::vector<std::string> command, const std::filesystem::path& output) {
   std::vector<char*> words;
   words.reserve(command.size() + 1);
   for (std::string& word : command) {
@@ -37,7 +41,12 @@ bool run(std::vector<std::string> command) {
   }
   words.push_back(nullptr);
   pid_t child = 0;
-  if (const int error = posix_spawnp(&child, words.front(), nullptr, nullptr, words.data(), environ)) {
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, output.c_str(), O_WRONLY | O_CREAT | O_TRUNC, 0600);
+  const int error = posix_spawnp(&child, words.front(), &actions, nullptr, words.data(), environ);
+  posix_spawn_file_actions_destroy(&actions);
+  if (error != 0) {
     throw std::system_error(error, std::generic_category(), "cannot start " + command.front());
   }
   int status = -1;
@@ -45,7 +54,7 @@ bool run(std::vector<std::string> command) {
   return status == 0;
 }
 
-// Each redirect has one too.
+// A proxy and each retry have one too.
 std::string last_head(const std::filesystem::path& file) {
   const std::string heads = "\n" + read_trimmed(file).value_or("");
   return heads.substr(heads.rfind("\nHTTP/") + 1);
@@ -80,11 +89,36 @@ Download::~Download() {
   std::filesystem::remove_all(folder_, ignored);
 }
 
-bool Download::fetch(const std::string& url, std::string_view conditions) {
-  if (url.find(kHiddenQuery) != std::string::npos) {
+bool Download::fetch(Link link, std::string_view conditions) {
+  if (link.url.find(kHiddenQuery) != std::string::npos) {
     throw Rejected("bad_request", "this is a listing's name, whose query is hidden; give the picture's whole URL");
   }
-  std::vector<std::string> command{"curl", "--silent", "--show-error", "--fail", "--location", "--globoff"};
+  for (size_t redirects = 0; !link.url.empty(); ++redirects) {
+    if (redirects > kMostRedirects || !is_url(link.url)) {
+      throw Rejected("not_found", "it cannot be fetched: its redirects lead to no http or https address");
+    }
+    link.url = request(link, conditions);
+    link.is_trusted = is_trusted_;
+  }
+  const std::string head = last_head(folder_ / "heads");
+  return head.substr(head.find(' ') + 1, 3) != "304";
+}
+
+std::string Download::request(const Link& link, std::string_view conditions) {
+  const Destination to = Destination::of(escaped(link.url));
+  if (!link.is_trusted && std::ranges::count(link.allowed_hosts, to.host, lower_case) == 0 &&
+      (to.addresses.empty() || to.private_addresses > 0)) {
+    throw Rejected(to.addresses.empty() ? "not_found" : "forbidden",
+                   printable(fmt::format(
+                       "a public host points to {}, which {}. To fetch from it, add --allow-host={}", to.host,
+                       to.addresses.empty() ? "has no known address" : "is on your own network", shell_word(to.host))));
+  }
+  is_trusted_ = link.is_trusted && to.is_private();
+  std::vector<std::string> command{"curl", "--silent", "--show-error", "--fail", "--no-location", "--globoff"};
+  if (!to.addresses.empty()) {
+    // Asked again, a name server might give other addresses.
+    command.insert(command.end(), {"--resolve", fmt::format("*:{}:{}", to.port, fmt::join(to.addresses, ","))});
+  }
   for (const auto& [option, value] :
        std::initializer_list<std::pair<const char*, std::string>>{{"--proto", "=http,https"},
                                                                   {"--max-filesize", std::to_string(kMaxBytes)},
@@ -95,18 +129,18 @@ bool Download::fetch(const std::string& url, std::string_view conditions) {
                                                                   {"--output", file()},
                                                                   {"--dump-header", folder_ / "heads"},
                                                                   {"--stderr", folder_ / "errors"},
-                                                                  {"--url", escaped(url)}}) {
+                                                                  {"--write-out", "%{redirect_url}"},
+                                                                  {"--url", escaped(link.url)}}) {
     command.insert(command.end(), {option, value});
   }
   while (!conditions.empty()) {
     command.insert(command.end(), {"--header", std::string(take_until(conditions, "\n"))});
   }
-  if (!run(std::move(command))) {
+  if (!run(std::move(command), folder_ / "redirect")) {
     const std::string errors = read_trimmed(folder_ / "errors").value_or("");
     throw Rejected("not_found", printable("it cannot be fetched: " + errors.substr(0, errors.find('\n'))));
   }
-  const std::string head = last_head(folder_ / "heads");
-  return head.substr(head.find(' ') + 1, 3) != "304";
+  return read_trimmed(folder_ / "redirect").value_or("");
 }
 
 void Download::read_standard_input() {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -12,6 +13,14 @@ bool is_url(std::string_view text);
 // What may be published of it. A password goes, and a query, which may be a signature, becomes its hash.
 std::string without_secrets(std::string_view url);
 
+struct Link {
+  std::string url;
+  // The user gave it, or only hosts of the user's own network have led to it. No other link may lead into that network.
+  bool is_trusted = true;
+  // Except to these.
+  std::span<const std::string> allowed_hosts{};
+};
+
 // A file that is deleted at the end, unless it has been moved. The calls that fill it throw Rejected.
 class Download {
  public:
@@ -21,15 +30,21 @@ class Download {
   ~Download();
 
   // False, and there is no file, if the server says that nothing has changed since `conditions` were taken.
-  bool fetch(const std::string& url, std::string_view conditions = "");
+  bool fetch(Link link, std::string_view conditions = "");
   void read_standard_input();
 
   std::filesystem::path file() const { return folder_ / "body"; }
   // Header lines that ask for a newer file than the fetched one. Empty if its server cannot tell.
   std::string conditions() const;
+  // For the links in the fetched file.
+  bool is_trusted() const { return is_trusted_; }
 
  private:
+  // Returns the URL to which it redirects, if any.
+  std::string request(const Link& link, std::string_view conditions);
+
   std::filesystem::path folder_;
+  bool is_trusted_ = false;
 };
 
 }  // namespace mosaic::app::client

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include "app/client/output.h"
-#include "app/client/remote/download.h"
 #include "app/peer/secret_files.h"
 #include "runtime/hash.h"
 #include "vision/features_format.h"
@@ -12,9 +11,9 @@ namespace mosaic::app::client {
 
 namespace fs = std::filesystem;
 
-fs::path Fetcher::refresh(const std::string& url, ExtractorPool& extractors) {
+fs::path Fetcher::refresh(const Link& link, ExtractorPool& extractors) {
   const fs::path folder = user_cache_folder() / fmt::format("fetched-{}", vision::kFeaturesVersion);
-  const fs::path copy = folder / fmt::format("{:016x}{:016x}", hash64(url), hash64(url, 1));
+  const fs::path copy = folder / fmt::format("{:016x}{:016x}", hash64(link.url), hash64(link.url, 1));
   const fs::path conditions = fs::path(copy) += ".conditions";
   fs::create_directories(folder);
   // A power cut can leave it empty.
@@ -22,7 +21,7 @@ fs::path Fetcher::refresh(const std::string& url, ExtractorPool& extractors) {
   Download download(folder);
   {
     const std::lock_guard turn(lines_[next_line_++ % lines_.size()]);
-    if (!download.fetch(url, has_copy ? read_trimmed(conditions).value_or("") : "")) {
+    if (!download.fetch(link, has_copy ? read_trimmed(conditions).value_or("") : "")) {
       return copy;
     }
   }

@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "app/client/input_files.h"
+#include "app/client/remote/download.h"
 
 namespace mosaic::app::client {
 
@@ -13,7 +14,7 @@ namespace mosaic::app::client {
 class Fetcher {
  public:
   // Returns a file that stands for what the URL has now. Throws Rejected.
-  std::filesystem::path refresh(const std::string& url, ExtractorPool& extractors);
+  std::filesystem::path refresh(const Link& link, ExtractorPool& extractors);
 
  private:
   // As many downloads at once as a browser would ask of a server.

@@ -3,11 +3,9 @@
 #include <fmt/core.h>
 
 #include <fstream>
-#include <set>
 
 #include "app/client/peer_client.h"
 #include "app/client/progress.h"
-#include "app/client/remote/download.h"
 #include "app/client/side_by_side.h"
 
 namespace mosaic::app::client {
@@ -80,6 +78,7 @@ std::vector<std::string> pictures_on(const Json& canvas) {
 struct Document : IiifPictures {
   // Those that a collection names.
   std::vector<std::string> parts;
+  bool is_trusted = false;
 };
 
 void add_pictures(const std::string& url, const Json& manifest, Document& document) {
@@ -108,21 +107,23 @@ void add_pictures(const std::string& url, const Json& manifest, Document& docume
   }
 }
 
-Json fetch_json(const std::string& url) {
-  if (!is_url(url)) {
+Json fetch_json(const Link& link, Download& download) {
+  if (!is_url(link.url)) {
     throw Rejected("bad_request", "it is no http or https address");
   }
-  Download download;
-  if (download.fetch(url) && std::filesystem::file_size(download.file()) > kMaxDocumentBytes) {
+  if (download.fetch(link) && std::filesystem::file_size(download.file()) > kMaxDocumentBytes) {
     throw Rejected("too_large", fmt::format("it is over the limit of {} MiB", kMaxDocumentBytes >> 20));
   }
   return Json::parse(std::ifstream(download.file()), nullptr, false);
 }
 
-Document read_document(const std::string& url) {
+Document read_document(const Link& link) {
+  const std::string& url = link.url;
   Document document;
   try {
-    const Json json = fetch_json(url);
+    Download download;
+    const Json json = fetch_json(link, download);
+    document.is_trusted = download.is_trusted();
     if (type_of(json).ends_with("Manifest")) {
       add_pictures(url, json, document);
     } else if (type_of(json).ends_with("Collection")) {
@@ -140,12 +141,12 @@ Document read_document(const std::string& url) {
 
 }  // namespace
 
-IiifPictures read_iiif(const std::string& url) {
+IiifPictures read_iiif(const Link& link) {
   IiifPictures all;
-  std::set<std::string> named{url};
+  std::set<std::string> named{link.url};
   std::set<std::string> pictures;
   std::atomic<size_t> done = 0;
-  for (std::vector level{url}; !level.empty();) {
+  for (std::vector level{link}; !level.empty();) {
     std::vector<Document> documents(level.size());
     side_by_side(kDocumentsAtOnce, [&](size_t index, const std::atomic<bool>& stop) {
       for (; index < level.size() && !stop; index += kDocumentsAtOnce) {
@@ -156,10 +157,19 @@ IiifPictures read_iiif(const std::string& url) {
     level.clear();
     for (const Document& document : documents) {
       std::ranges::copy(document.problems, std::back_inserter(all.problems));
-      std::ranges::copy_if(document.rows, std::back_inserter(all.rows),
-                           [&](const ManifestRow& row) { return pictures.insert(row.file).second; });
-      std::ranges::copy_if(document.parts, std::back_inserter(level),
-                           [&](const std::string& part) { return named.insert(part).second; });
+      for (const ManifestRow& row : document.rows) {
+        if (pictures.insert(row.file).second) {
+          all.rows.push_back(row);
+          if (!document.is_trusted) {
+            all.untrusted.insert(row.file);
+          }
+        }
+      }
+      for (const std::string& part : document.parts) {
+        if (named.insert(part).second) {
+          level.push_back({part, document.is_trusted, link.allowed_hosts});
+        }
+      }
     }
     if (named.size() > kMostDocuments) {
       throw std::runtime_error(fmt::format("the collection has over {} documents; publish its parts", kMostDocuments));

@@ -171,6 +171,9 @@ class Advice {
                                          {options_.replace && may_replace, " --replace"}}) {
       command += is_given ? flag : "";
     }
+    for (const std::string& host : options_.allowed_hosts) {
+      command += option("allow-host", host);
+    }
     return command + peer_option(peer_) + earlier_scan_options(options_.earlier_scans);
   }
 

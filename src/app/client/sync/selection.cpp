@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "app/client/output.h"
-#include "app/client/remote/download.h"
 #include "app/client/remote/iiif.h"
 #include "app/client/sync/places.h"
 #include "app/http/text.h"
@@ -184,7 +183,8 @@ void Selection::take_iiif(Batch& batch) {
   if (!paths_.empty()) {
     throw std::runtime_error("--iiif goes with no file or folder; publish those separately");
   }
-  IiifPictures pictures = read_iiif(options_.iiif);
+  IiifPictures pictures = read_iiif(link_to(options_.iiif));
+  untrusted_urls_ = std::move(pictures.untrusted);
   add_urls(pictures.rows, batch);
   if (files.empty() && pictures.problems.empty()) {
     pictures.problems.emplace_back("it has no picture to publish");
@@ -195,6 +195,10 @@ void Selection::take_iiif(Batch& batch) {
   if (takes_whole_table()) {
     whole_folders_[collection_of_urls()] = {options_.iiif, pictures.problems.empty() ? "" : options_.iiif, true};
   }
+}
+
+Link Selection::link_to(const std::string& url) const {
+  return {url, !untrusted_urls_.contains(url), options_.allowed_hosts};
 }
 
 bool Selection::add_urls(std::span<const ManifestRow> rows, Batch& batch) {

@@ -3,6 +3,7 @@
 
 #include "app/client/image_commands.h"
 #include "app/client/manifest.h"
+#include "app/client/remote/download.h"
 #include "app/client/sync/plan.h"
 
 namespace mosaic::app::client::sync {
@@ -21,6 +22,7 @@ class Selection {
   // may be published.
   Selection(const PublishOptions& options, Batch& batch);
 
+  Link link_to(const std::string& url) const;
   bool is_one_file() const { return is_one_file_; }
   // Such a file keeps the name and the collection that a sync of a folder above it gave it. REQUIRES: its pages.
   void rejoin_folder(const Holdings& holdings);
@@ -65,6 +67,7 @@ class Selection {
   // The given files and folders.
   std::vector<std::filesystem::path> paths_;
   std::set<std::string> urls_;
+  std::set<std::string> untrusted_urls_;
   std::map<std::filesystem::path, std::filesystem::path> unreadable_parts_;
   bool is_one_file_ = false;
   std::string naming_;

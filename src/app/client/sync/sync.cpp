@@ -79,7 +79,7 @@ class Sync {
   bool explore(BatchWorker& worker, size_t position) {
     try {
       if (InputFile& input = selection_.inputs[position]; is_url(input.path.native())) {
-        input.copy = fetcher_.refresh(input.path, worker.extractors);
+        input.copy = fetcher_.refresh(selection_.link_to(input.path), worker.extractors);
       }
       return scout_->explore(worker, position);
     } catch (const Rejected& rejected) {

@@ -1,0 +1,112 @@
+#include "app/client/remote/destination.h"
+
+#include <arpa/inet.h>
+#include <fmt/core.h>
+#include <ifaddrs.h>
+#include <netdb.h>
+
+#include <array>
+#include <bit>
+#include <memory>
+
+#include "app/client/peer_client.h"
+#include "app/http/text.h"
+#include "runtime/bytes.h"
+
+namespace mosaic::app::client {
+namespace {
+
+struct Block {
+  // In network order: 4 bytes, or 16.
+  std::string first;
+  size_t bits = 0;
+
+  Block(std::string address, size_t prefix_bits) : first(std::move(address)), bits(prefix_bits) {}
+  explicit Block(std::string_view text) : first(text.find(':') == std::string_view::npos ? 4 : 16, '\0') {
+    inet_pton(first.size() == 4 ? AF_INET : AF_INET6, std::string(take_until(text, "/")).c_str(), first.data());
+    bits = std::stoul(std::string(text));
+  }
+
+  bool contains(std::string_view address) const {
+    bool agrees = address.size() == first.size();
+    for (size_t bit = 0; agrees && bit < bits; ++bit) {
+      agrees = ((address[bit / 8] ^ first[bit / 8]) & (0x80 >> (bit % 8))) == 0;
+    }
+    return agrees;
+  }
+};
+
+// Empty unless it is an address of the Internet protocols.
+std::string address_in(const sockaddr* socket) {
+  const int family = socket == nullptr ? AF_UNSPEC : socket->sa_family;
+  return std::string(family == AF_INET    ? bytes_of(reinterpret_cast<const sockaddr_in*>(socket)->sin_addr.s_addr)
+                     : family == AF_INET6 ? bytes_of(reinterpret_cast<const sockaddr_in6*>(socket)->sin6_addr.s6_addr)
+                                          : "");
+}
+
+// With IPv6, and at many universities, a local network has public addresses.
+std::vector<Block> private_blocks() {
+  std::vector<Block> blocks;
+  for (const char* text :
+       {"0.0.0.0/8", "10.0.0.0/8", "100.64.0.0/10", "127.0.0.0/8", "169.254.0.0/16", "172.16.0.0/12", "192.0.0.0/24",
+        "192.168.0.0/16", "198.18.0.0/15", "224.0.0.0/3", "::/3", "2001::/32", "2002::/16", "4000::/2", "8000::/1"}) {
+    blocks.emplace_back(text);
+  }
+  ifaddrs* first = nullptr;
+  if (getifaddrs(&first) != 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot list this machine's networks");
+  }
+  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> interfaces(first, freeifaddrs);
+  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
+    size_t bits = 0;
+    for (const unsigned char byte : address_in(entry->ifa_netmask)) {
+      bits += std::popcount(byte);
+    }
+    if (bits > 0) {
+      blocks.emplace_back(address_in(entry->ifa_addr), bits);
+    }
+  }
+  return blocks;
+}
+
+bool is_private_address(std::string_view address) {
+  static const std::vector<Block> kBlocks = private_blocks();
+  // These only wrap an IPv4 address.
+  if (Block("::ffff:0:0/96").contains(address) || Block("64:ff9b::/96").contains(address)) {
+    address.remove_prefix(12);
+  }
+  return std::ranges::any_of(kBlocks, [&](const Block& block) { return block.contains(address); });
+}
+
+}  // namespace
+
+Destination Destination::of(std::string_view url) {
+  const bool has_tls = lower_case(take_until(url, "://")) == "https";
+  std::string_view rest = url.substr(0, url.find_first_of("/?#"));
+  const bool is_ambiguous = std::ranges::count(rest, '@') > 1 || rest.find('\\') != std::string_view::npos;
+  rest.remove_prefix(rest.find('@') + 1);
+  const bool has_brackets = rest.starts_with('[');
+  Destination destination{.host = lower_case(has_brackets ? take_until(rest, "]").substr(1) : take_until(rest, ":"))};
+  rest.remove_prefix(has_brackets && rest.starts_with(':') ? 1 : 0);
+  if (is_ambiguous || destination.host.empty() || rest.find_first_not_of("0123456789") != std::string_view::npos) {
+    throw Rejected("bad_request", "its address has no clear host and port");
+  }
+  destination.port = !rest.empty() ? rest : has_tls ? "443" : "80";
+
+  const addrinfo wanted{.ai_socktype = SOCK_STREAM};
+  addrinfo* first = nullptr;
+  if (getaddrinfo(destination.host.c_str(), nullptr, &wanted, &first) != 0) {
+    return destination;
+  }
+  const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> found(first, freeaddrinfo);
+  for (const addrinfo* entry = first; entry != nullptr; entry = entry->ai_next) {
+    const std::string address = address_in(entry->ai_addr);
+    std::array<char, INET6_ADDRSTRLEN> text{};
+    inet_ntop(entry->ai_family, address.data(), text.data(), text.size());
+    destination.addresses.push_back(entry->ai_family == AF_INET ? text.data() : fmt::format("[{}]", text.data()));
+    destination.private_addresses += is_private_address(address) ? 1 : 0;
+  }
+  return destination;
+}
+
+}  // namespace mosaic::app::client

@@ -1,0 +1,24 @@
+// Where a URL leads. A public host may name any address, and must not get the user to publish what only they can reach.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace mosaic::app::client {
+
+struct Destination {
+  // In lower case.
+  std::string host;
+  std::string port;
+  // As in a URL. None if the host is unknown.
+  std::vector<std::string> addresses;
+  // Those that the Internet does not route, or that lie in a subnet of this machine.
+  size_t private_addresses = 0;
+
+  // Looks up the host. Throws Rejected if programs might disagree on which that is. REQUIRES: is_url.
+  static Destination of(std::string_view url);
+  bool is_private() const { return !addresses.empty() && private_addresses == addresses.size(); }
+};
+
+}  // namespace mosaic::app::client
