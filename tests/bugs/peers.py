@@ -50,6 +50,16 @@ def sure(request):
     return answer.body
 
 
+def complete(search):
+    """The body of the first answer that is not `partial`, as any may be while peers wait for a core."""
+    for _ in range(10):
+        if not (answer := sure(search))["partial"]:
+            break
+        time.sleep(1)
+    require(not answer["partial"], answer)
+    return answer
+
+
 def start_command(*words):
     return subprocess.Popen([PROGRAM, *map(str, words)], stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
 

@@ -1,14 +1,17 @@
 """Beside full disks, damage and deaths, a backup or a restore succeeds whole, or says that it did not."""
 
+import itertools
 import shutil
 from pathlib import Path
+
+from end_to_end.proxy import proxying
 
 from .faults import shell
 from .images import descriptors, near_copy
 from .marks import require, takes_minutes
-from .peers import finish, kill, stop, succeeded
+from .peers import command, kill, stop, succeeded
 from .pictures import picture, save
-from .timing import each, until
+from .timing import each, together
 
 
 def test_a_backup_onto_a_full_disk_leaves_the_last_one(site):
@@ -31,12 +34,18 @@ def test_two_publishers_move_whole_though_peers_die_during_both_commands(site):
     def names(peer):
         return {(listing["id"], listing["name"], listing.get("lost", False)) for listing in peer.catalogue()}
 
-    def run_beside_a_death(peers, has_begun, *words):
-        command = peers[0].begin(*words)
-        require(until(has_begun, 30), "a command that begins")
-        require(command.poll() is None, "a command that is still running")
-        peers[-1].kill()
-        succeeded(finish(command))
+    def run_beside_a_death(peers, verb, *words, fatal_request, delay):
+        """The last peer dies so many seconds into that request, whose answer waits for the death."""
+        requests = itertools.count(1)
+
+        def answer(request):
+            if request.target.startswith(f"/v1/{verb}") and next(requests) == fatal_request:
+                return together(lambda: request.send_to(peers[0]), peers[-1].kill, delays=[0, delay])[0]
+            return request.send_to(peers[0])
+
+        with proxying(answer) as url:
+            succeeded(command(verb, *words, "--peer", url))
+        require(not peers[-1].is_running(), "a death")
 
     old = site.found(5)
     other = site.client(old[0], own_key=True)
@@ -48,11 +57,11 @@ def test_two_publishers_move_whole_though_peers_die_during_both_commands(site):
     catalogues = [names(old[0]), names(other)]
     # Pages that are asked of it keep the command waiting.
     old[-1].pause()
-    run_beside_a_death(old, lambda: any(Path().glob("all*")), "backup", "all")
+    run_beside_a_death(old, "backup", "all", fatal_request=2, delay=0.25)
     kill([*old[:-1], other])
 
     new = site.found(5)
-    run_beside_a_death(new, new[0].catalogue, "restore", "all", "--jobs", 4)
+    run_beside_a_death(new, "restore", "all", "--jobs", 4, fatal_request=100, delay=0)
     assert new[0].sure_tally(saved, near_copy) == {"found": len(saved)}
     assert not any(each(new[0].has, removed))
     shutil.copy(other.publisher_key, site.folder / f"peer{len(site.peers)}.key")

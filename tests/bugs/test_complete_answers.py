@@ -15,7 +15,7 @@ from local_network import PROGRAM, wait_for
 
 from .images import clustered, descriptors, features, one_changed
 from .marks import require, takes_minutes
-from .peers import calm_down, sure
+from .peers import calm_down, complete, sure
 from .pictures import colour, detailed, encoded, save
 from .timing import each, timed, until
 
@@ -168,8 +168,7 @@ def test_blank_first_images_that_were_removed_do_not_narrow_searches_for_picture
     for seed, original in enumerate(originals):
         page = detailed(1000 + seed)
         page.paste(original.crop((144, 108, 480, 360)).resize((288, 216)).rotate(8, Image.BICUBIC), (96, 72))
-        answer = sure(partial(peers[seed % 4].search, encoded(page, quality=50)))
-        require(not answer["partial"], answer)
+        answer = complete(partial(peers[seed % 4].search, encoded(page, quality=50)))
         # A query with keypoints looks up 192 descriptors of each view.
         narrow += answer["words"]["answered"] < 72 * answer.get("views", 1)
     assert narrow <= 50
@@ -261,8 +260,8 @@ def test_versions_of_a_photograph_do_not_hide_its_crops(site):
 
     def copies(photograph):
         query = features_of(save("query.jpg", photograph, quality=99), "--search")
-        answer = sure(lambda: peer.search(query, k=50))
-        require(not answer["partial"] and len(answer["results"]) < 50, answer)
+        answer = complete(lambda: peer.search(query, k=50))
+        require(len(answer["results"]) < 50, answer)
         return {result["id"] for result in answer["results"] if result["match"] == "copy"}
 
     for name in ("Picture_1A", "aitzgorri", "life", "picosdeeuropa", "seeding", "Wine"):

@@ -8,7 +8,7 @@ import pytest
 
 from .images import clustered, descriptors, one_changed
 from .marks import require, takes_minutes
-from .peers import calm_down, is_calm, patiently, statuses, stop, sure, wait_until_ready
+from .peers import calm_down, complete, is_calm, patiently, statuses, stop, sure, wait_until_ready
 from .pictures import detailed, encoded
 from .timing import each, until
 
@@ -18,8 +18,7 @@ def test_30_copies_do_not_hide_each_other(site):
         return (rows + np.random.default_rng([3, seed]).normal(0, 15, rows.shape)).clip(0, 255).astype(np.uint8)
 
     def copies(original, **options):
-        answer = sure(lambda: peers[1].search(original, k=100, **options))
-        require(not answer["partial"], answer)
+        answer = complete(lambda: peers[1].search(original, k=100, **options))
         return {result["id"] for result in answer["results"] if result["match"] == "copy"}
 
     peers = site.found(4)

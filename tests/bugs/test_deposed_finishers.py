@@ -17,7 +17,7 @@ NAMES = 6
 
 def images(views, wanted, first):
     def holders(rows):
-        key = int(id_of(rows)[:16], 16)
+        key = int.from_bytes(bytes.fromhex(id_of(rows))[:8], "little")
         return next(view["serving"] for view in reversed(views) if int(view["range"].split("/")[0], 16) <= key)
 
     fitting = (rows for rows in (descriptors(n, 20) for n in count(first)) if wanted(holders(rows)))

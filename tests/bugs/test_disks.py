@@ -58,7 +58,7 @@ def test_one_start_by_root_costs_a_users_peers_nothing(site):
     user = {"user": NOBODY, "group": NOBODY, "extra_groups": []}
     give_files_to_the_user()
     run_for_a_while(60, **user)
-    require(peers[1].tally(ids) == {"found": 300}, "the peers do not work for the user")
+    require(peers[1].sure_tally(ids) == {"found": 300}, "the peers do not work for the user")
     for seconds, who in ((60, {}), (10, user)):
         stop(peers)
         run_for_a_while(seconds, **who)

@@ -117,8 +117,8 @@ def test_a_large_scan_that_was_published_can_be_searched_for(site):
     assert published.status == 413 or peer.search(file, timeout=120).ids[:1] == [published.body["id"]]
 
 
-def extractor_at_work(peer):
-    """The id of a process below the peer that has a picture open."""
+def pause_extractor_at_work(peer):
+    """The id of a process below the peer that has a picture open and is now paused, if there is one."""
 
     def descendants(pid):
         for children in Path(f"/proc/{pid}/task").glob("*/children"):
@@ -126,23 +126,19 @@ def extractor_at_work(peer):
                 yield from descendants(child)
                 yield int(child)
 
-    at_work = []
+    def is_at_work(pid):
+        has_picture = any("picture" in str(file.readlink()) for file in Path(f"/proc/{pid}/fd").iterdir())
+        return has_picture and "mosaic-extract" in str(Path(f"/proc/{pid}/exe").readlink())
 
-    def look():
-        with suppress(OSError):
-            for pid in descendants(peer.process.pid):
-                has_picture = any("picture" in str(file.readlink()) for file in Path(f"/proc/{pid}/fd").iterdir())
-                if has_picture and "mosaic-extract" in str(Path(f"/proc/{pid}/exe").readlink()):
-                    at_work.append(pid)
-        return at_work
-
-    require(until(look, 20, pause=0.002), "no extractor")
-    time.sleep(0.1)
-    return at_work[0]
+    with suppress(OSError):
+        for pid in filter(is_at_work, descendants(peer.process.pid)):
+            os.kill(pid, signal.SIGSTOP)
+            if until(lambda pid=pid: "T (stopped)" in Path(f"/proc/{pid}/status").read_text(), 5) and is_at_work(pid):
+                return pid
+            os.kill(pid, signal.SIGCONT)
 
 
 def pause_both(peer, extractor):
-    os.kill(extractor, signal.SIGSTOP)
     peer.pause()
     time.sleep(65)
     os.kill(extractor, signal.SIGCONT)
@@ -151,6 +147,8 @@ def pause_both(peer, extractor):
 
 def end_extractor(_peer, extractor):
     os.kill(extractor, signal.SIGTERM)
+    with suppress(ProcessLookupError):
+        os.kill(extractor, signal.SIGCONT)
 
 
 @takes_minutes(1)
@@ -159,8 +157,12 @@ def test_a_fault_of_the_peer_is_not_blamed_on_the_picture(site, fault):
     peer, *_ = site.found(5)
     file = encoded(detailed(1, (4000, 3000)))
     with ThreadPoolExecutor() as pool:
-        search = pool.submit(peer.search, file, exhaustive=True, timeout=200)
-        fault(peer, extractor_at_work(peer))
+        search, end = None, time.monotonic() + 60
+        while not (extractor := search and pause_extractor_at_work(peer)):
+            require(time.monotonic() < end, "no extractor")
+            if not search or search.done():
+                search = pool.submit(peer.search, file, exhaustive=True, timeout=200)
+        fault(peer, extractor)
     assert search.result().status in (200, 503), search.result()
 
 
