@@ -1,8 +1,9 @@
 cmake_minimum_required(VERSION 3.25)
-project(mosaic VERSION 0.4.0 LANGUAGES CXX)
+project(mosaic VERSION 0.5.0 LANGUAGES CXX)
 
 if(NOT CMAKE_SIZEOF_VOID_P EQUAL 8)
-  message(FATAL_ERROR "Mosaic needs a 64-bit system")
+  message(FATAL_ERROR "Mosaic needs a 64-bit system: a peer maps its store, of 20 GiB by default, into memory. "
+                      "On a Raspberry Pi, install the 64-bit edition of its system.")
 endif()
 
 set(CMAKE_CXX_STANDARD 20)
@@ -11,7 +12,7 @@ set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-designated-field-initializers -gline-tables-only)
-add_compile_definitions(FMT_HEADER_ONLY XXH_INLINE_ALL MOSAIC_VERSION="${PROJECT_VERSION}")
+add_compile_definitions(FMT_HEADER_ONLY XXH_INLINE_ALL)
 add_link_options(-fuse-ld=lld)
 
 set(MOSAIC_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined")

@@ -15,6 +15,9 @@ inline constexpr size_t kWantedFeatures = 300;
 // Call it before the rest: by default OpenCV's results depend on the processor.
 void start_sift();
 
+// To full contrast, rounded as by cv::normalize on x86. On Arm that fuses two steps, and would give other ids.
+void stretch(cv::Mat_<uint8_t> grey, double darkest, double lightest);
+
 // On a white ground.
 cv::Mat grey_of(const Picture& picture);
 

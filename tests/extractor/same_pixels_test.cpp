@@ -174,5 +174,24 @@ TEST_F(SamePixels, AreNotClaimedForADamagedTile) {
   expect_refusal(app::Extractor().extract(heic.file()), vision::Refusal::Kind::unreadable, "damaged");
 }
 
+TEST_F(SamePixels, InStretchingAnyRangeOfGreys) {
+#ifndef __x86_64__
+  GTEST_SKIP() << "OpenCV rounds otherwise here";
+#endif
+  start_sift();
+  for (int darkest = 0; darkest < 255; ++darkest) {
+    for (int lightest = darkest + 1; lightest < 256; ++lightest) {
+      cv::Mat_<uint8_t> grey(1, 300);
+      for (int i = 0; i < grey.cols; ++i) {
+        grey(i) = std::min(darkest + i, lightest);
+      }
+      cv::Mat expected;
+      cv::normalize(grey, expected, 0, 255, cv::NORM_MINMAX);
+      stretch(grey, darkest, lightest);
+      ASSERT_EQ(cv::norm(grey, expected), 0) << darkest << " to " << lightest;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace mosaic::extractor
