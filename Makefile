@@ -2,14 +2,16 @@
 PYTHON := /usr/bin/python3
 JOBS ?= $(shell nproc)
 
-BUILD_PACKAGES := clang-19 lld cmake ninja-build pkg-config libboost1.81-dev libsodium-dev libgcrypt20-dev \
-  libprotobuf-dev protobuf-compiler nlohmann-json3-dev libcli11-dev libfmt-dev libgtest-dev libgmock-dev \
-  libxxhash-dev libvips-dev libopencv-features2d-dev libutf8proc-dev libssl-dev libseccomp-dev libde265-dev libaom-dev
+LIBRARIES := libboost1.81-dev libsodium-dev libgcrypt20-dev libprotobuf-dev nlohmann-json3-dev libcli11-dev libfmt-dev \
+  libgtest-dev libgmock-dev libxxhash-dev libvips-dev libopencv-features2d-dev libutf8proc-dev libssl-dev \
+  libseccomp-dev libde265-dev libaom-dev libminiupnpc-dev libnatpmp-dev
+BUILD_PACKAGES := clang-19 lld cmake ninja-build pkg-config protobuf-compiler $(LIBRARIES)
 DEMO_PACKAGES := python3 libvips-tools lomiri-wallpapers-16.04 lomiri-wallpapers-20.04
 DEB_PACKAGES := dpkg-dev file
+# miniupnpd-nftables has the program alone. The package miniupnpd would add a service.
 TEST_PACKAGES := $(DEMO_PACKAGES) $(DEB_PACKAGES) python3-jsonschema spin gcc python3-pytest python3-numpy \
   python3-pytest-xdist chromium chromium-driver python3-selenium iproute2 nftables systemd curl openssl \
-  python3-pip python3-wheel
+  python3-pip python3-wheel miniupnpd-nftables
 BUG_TEST_PACKAGES := $(TEST_PACKAGES) python3-pil imagemagick fonts-dejavu-core squashfs-tools e2fsprogs
 LINT_PACKAGES := clang-format-19 clang-tidy-19 mypy python3-numpy python3-selenium
 
@@ -18,7 +20,7 @@ TYPED_PYTHON = $(shell find $(wildcard scripts bench python) -name '*.py' -not -
   $(shell find tests/promises -name '*.py' -not -name 'test_*')
 RUFF ?= $(or $(shell command -v ruff),build/ruff/bin/ruff)
 
-.PHONY: programs configure test test-bugs sanitize lint format demo bench profile deb clean
+.PHONY: programs configure test test-bugs sanitize lint format demo bench profile deb deb-arm64 test-arm64 clean
 
 programs: configure
 	ninja -C build -j $(JOBS) programs
@@ -93,7 +95,24 @@ profile:
 
 deb: programs
 	@scripts/install-packages $(DEB_PACKAGES)
-	cd build && cpack
+	cd build && rm -f mosaic_*.deb && cpack
+
+# On amd64. Debian 12 has the same libraries for both processors, so the two packages have the same dependencies.
+DEPENDENCIES = dpkg-deb --field $(CURDIR)/build/mosaic_*.deb Depends
+
+deb-arm64: deb
+	@scripts/install-packages llvm-19
+	scripts/make-sysroot arm64 build-arm64/root libstdc++-12-dev $(LIBRARIES)
+	@cmake --preset arm64 >/dev/null
+	ninja -C build-arm64 -j $(JOBS) programs
+	cd build-arm64 && rm -f mosaic_*.deb && \
+	  cpack -D CPACK_DEBIAN_PACKAGE_SHLIBDEPS=OFF -D CPACK_DEBIAN_PACKAGE_DEPENDS="$$($(DEPENDENCIES))"
+
+test-arm64: deb-arm64
+	@scripts/install-packages $(DEMO_PACKAGES) qemu-system-arm cpio
+	scripts/make-sysroot arm64 build-arm64/system linux-image-cloud-arm64 busybox-static \
+	  $$($(DEPENDENCIES) | sed 's/([^)]*)//g; s/,//g')
+	$(PYTHON) scripts/check_arm.py build-arm64/system build-arm64/mosaic_*.deb
 
 clean:
 	rm -rf build build-*

@@ -54,6 +54,7 @@ int run(int argc, char** argv) {
   mosaic::app::client::add_client_commands(program);
   mosaic::app::add_init_command(program);
   mosaic::app::add_peer_command(program);
+  mosaic::app::add_map_port_command(program);
   mosaic::app::add_key_commands(program);
   mosaic::tools::cluster::add_cluster_commands(program);
   mosaic::tools::load::add_load_commands(program);

@@ -1,7 +1,9 @@
 find_library(UTF8PROC_ARCHIVE libutf8proc.a REQUIRED)
+find_library(MINIUPNPC_ARCHIVE libminiupnpc.a REQUIRED)
+find_library(NATPMP_ARCHIVE libnatpmp.a REQUIRED)
 set(OPENSSL_USE_STATIC_LIBS TRUE)
 find_package(OpenSSL 3 REQUIRED)
-target_link_libraries(mosaic_app PUBLIC ${UTF8PROC_ARCHIVE} OpenSSL::SSL)
+target_link_libraries(mosaic_app PUBLIC ${UTF8PROC_ARCHIVE} ${MINIUPNPC_ARCHIVE} ${NATPMP_ARCHIVE} OpenSSL::SSL)
 
 # Needs only the C library and libgcrypt at run time, so it can be copied to a bare Debian 12.
 add_executable(mosaic src/main.cpp)

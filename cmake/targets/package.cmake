@@ -25,7 +25,7 @@ install(CODE [[
   file(REMOVE "$ENV{DESTDIR}${folder}/copyright")
   file(INSTALL "${notice}" DESTINATION "${folder}")
   foreach(package libboost1.81-dev libcli11-dev libfmt-dev libopencv-core-dev libprotobuf-dev libsodium-dev
-                  libssl-dev libutf8proc-dev libxxhash-dev nlohmann-json3-dev)
+                  libminiupnpc-dev libnatpmp-dev libssl-dev libutf8proc-dev libxxhash-dev nlohmann-json3-dev)
     # Some systems are set up to keep no documentation.
     set(text "See /usr/share/doc/${package}/copyright in that Debian package.\n")
     if(EXISTS /usr/share/doc/${package}/copyright)

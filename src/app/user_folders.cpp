@@ -35,6 +35,8 @@ fs::path user_config_folder() { return user_folder("XDG_CONFIG_HOME", ".config")
 
 fs::path user_cache_folder() { return user_folder("XDG_CACHE_HOME", ".cache"); }
 
+fs::path user_data_folder() { return user_folder("XDG_DATA_HOME", ".local/share"); }
+
 fs::path user_state_folder() { return user_folder("XDG_STATE_HOME", ".local/state"); }
 
 }  // namespace mosaic::app

@@ -14,6 +14,8 @@ std::optional<std::string> environment_value(const char* variable);
 std::filesystem::path user_config_folder();
 // $XDG_CACHE_HOME/mosaic or ~/.cache/mosaic.
 std::filesystem::path user_cache_folder();
+// $XDG_DATA_HOME/mosaic or ~/.local/share/mosaic.
+std::filesystem::path user_data_folder();
 // $XDG_STATE_HOME/mosaic or ~/.local/state/mosaic.
 std::filesystem::path user_state_folder();
 

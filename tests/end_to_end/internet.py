@@ -2,13 +2,17 @@
 
 import json
 import os
+import re
 import subprocess
+import uuid
 from contextlib import ExitStack
 from pathlib import Path
 
 from local_network import PROGRAM, wait_for
 
 HOME_ADDRESS = "192.168.1.2"
+# miniupnpd maps nothing unless it can report an address outside the reserved blocks. Peers never ask it for that.
+REPORTED_ADDRESS = "11.0.0.1"
 
 
 def is_possible():
@@ -22,6 +26,7 @@ class Machine:
         self._stack = stack
         self.folder = folder
         self.token = None
+        self.mapper = None
         folder.mkdir()
         self.pid = self._keep(["unshare", "--net", "sleep", "1h"]).pid
         own = Path("/proc/self/ns/net").readlink()
@@ -40,6 +45,9 @@ class Machine:
 
     def run(self, command, text=""):
         subprocess.run(self._inside(*command.split()), input=text, text=True, check=True)
+
+    def output(self, command):
+        return subprocess.check_output(self._inside(*command.split()), text=True)
 
     def mosaic(self, *arguments):
         return subprocess.run(self._inside(PROGRAM, *arguments), capture_output=True, text=True)
@@ -87,6 +95,56 @@ class Machine:
         """
         self.run("nft -f -", rules)
 
+    def serve_mappings(self, protocol, *settings):
+        """Starts miniupnpd on a router, for "upnp" or "natpmp". Called again, it forgets its mappings."""
+        if self.mapper:
+            self.mapper.kill()
+            self.mapper.wait()
+        rules = """
+            table inet mapper {}
+            delete table inet mapper
+            table inet mapper {
+                chain forwards {}
+                chain mappings {}
+                chain sources {}
+                chain inward { type nat hook prerouting priority dstnat; jump mappings; }
+            }
+        """
+        self.run("nft -f -", rules)
+        lines = [
+            *("ext_ifname=eth0", f"ext_ip={REPORTED_ADDRESS}", "listening_ip=lan", "ipv6_disable=yes"),
+            *(f"enable_{name}={'yes' if name == protocol else 'no'}" for name in ("upnp", "natpmp")),
+            *("upnp_table_name=mapper", "upnp_nat_table_name=mapper", "upnp_forward_chain=forwards"),
+            *("upnp_nat_chain=mappings", "upnp_nat_postrouting_chain=sources", "secure_mode=yes"),
+            *(f"minissdpdsocket={self.folder}/none", f"uuid={uuid.uuid4()}", *settings),
+        ]
+        config, pid_file = self.folder / "miniupnpd.conf", self.folder / "miniupnpd.pid"
+        config.write_text("".join(f"{line}\n" for line in lines))
+        pid_file.unlink(missing_ok=True)
+        self.mapper = self.start("miniupnpd", "-d", "-f", config, "-P", pid_file)
+        port = {"upnp": 1900, "natpmp": 5351}[protocol]
+        wait_for(lambda: self.output(f"ss -Hlun sport {port}"), "miniupnpd to listen")
+
+    def mappings(self):
+        """Where miniupnpd has the kernel send each public port."""
+        rules = self.output("nft list chain inet mapper mappings")
+        return {int(port): target for port, target in re.findall(r"dport (\d+).* dnat ip to (\S+)", rules)}
+
+    def loop_back(self, hosts):
+        """Lets the machines behind a router reach each other's port 7100 at its public address, by the public port."""
+        rules = ["add rule ip router outward oifname lan ip saddr 192.168.1.0/24 masquerade"]
+        for ports, host in hosts.items():
+            rules += [
+                f"add rule ip router inward iifname lan ip daddr {self.address} udp dport {ports} dnat to {host}:7100"
+            ]
+        self.run("nft -f -", "\n".join(rules))
+
+    def count_requests_for_mappings(self):
+        """Returns a function that tells how many datagrams of SSDP and NAT-PMP the machine has sent since."""
+        chain = "chain output { type filter hook output priority 0; udp dport { 1900, 5351 } counter; }"
+        self.run("nft -f -", f"table ip requests {{\n{chain}\n}}\n")
+        return lambda: int(re.search(r"packets (\d+)", self.output("nft list table ip requests"))[1])
+
     def bytes_sent(self):
         """As the kernel counts them, with Ethernet, IP and UDP headers."""
         lines = Path(f"/proc/{self.pid}/net/dev").read_text().splitlines()
@@ -120,9 +178,8 @@ class Internet:
 
     def home(self, forwarded_port=None, keeps_ports=False):
         """A machine at HOME_ADDRESS. Its `router` loops nothing back, and may pick a new port for each destination."""
-        router, home = self.server(), self._machine()
-        home.router = router
-        router.run(f"ip link add lan up type veth peer name eth0 netns {home.pid}")
+        router = self.server()
+        router.run("ip link add lan up address 02:00:00:00:00:01 type bridge mcast_snooping 0")
         router.run("ip address add 192.168.1.1/24 dev lan")
         router.run("dd status=none of=/proc/sys/net/ipv4/ip_forward", "1")
         ports = "" if keeps_ports else "fully-random"
@@ -137,7 +194,15 @@ class Internet:
         if keeps_ports:
             # Or a stranger's packet would take the port for the router itself.
             router.drop_incoming("ct state new")
-        home.run(f"ip address add {HOME_ADDRESS}/24 dev eth0")
+        return self.machine_behind(router, HOME_ADDRESS)
+
+    def machine_behind(self, router, address):
+        home = self._machine()
+        home.router = router
+        router.run(f"ip link add v{self._machines} up master lan type veth peer name eth0 netns {home.pid}")
+        # A kernel that filters bridges sends what it loops back out of the port that it came in at.
+        router.run(f"ip link set v{self._machines} type bridge_slave hairpin on")
+        home.run(f"ip address add {address}/24 dev eth0")
         home.run("ip link set eth0 up")
         home.run("ip route add default via 192.168.1.1")
         return home

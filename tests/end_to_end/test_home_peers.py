@@ -200,7 +200,7 @@ def test_the_service_unit_is_valid_and_its_command_works_without_privileges(inte
         assert (verdict.returncode, verdict.stderr) == (0, "")
 
         settings = (REPOSITORY / "packaging/peer.conf").read_text()
-        (root / "peer.conf").write_text(settings.replace("INVITE", invite).replace("HOST", server.address))
+        (root / "peer.conf").write_text(settings.replace("INVITE", invite))
         (root / "state/mosaic").mkdir(mode=0o700, parents=True)
         os.chown(root / "state/mosaic", NOBODY, NOBODY)
         unit = configparser.ConfigParser(interpolation=None)

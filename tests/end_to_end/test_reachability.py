@@ -39,7 +39,7 @@ def wait_until_standing_by(home):
     wait_for(stands_by, "the peer to work as a client", 150)
     status = home.status()
     assert status["reachability"]["reachable"] is False
-    assert "Forward that UDP port" in status["reachability"]["explanation"]
+    assert "forward that UDP port to 192.168.1.2:7100" in status["reachability"]["explanation"]
     assert status["health"]["state"] == "degraded"
     assert status["reachability"]["explanation"] in status["health"]["reasons"]
 

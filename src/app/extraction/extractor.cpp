@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
-#include <spawn.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
@@ -19,6 +18,7 @@
 #include <system_error>
 #include <utility>
 
+#include "app/child_process.h"
 #include "runtime/sanitizers.h"
 #include "vision/features_format.h"
 
@@ -33,19 +33,6 @@ int or_throw(int result, const char* call) {
   }
   return result;
 }
-
-class OwnedDescriptor {
- public:
-  explicit OwnedDescriptor(int number) : number_(number) {}
-  ~OwnedDescriptor() { close(number_); }
-  OwnedDescriptor(const OwnedDescriptor&) = delete;
-  OwnedDescriptor& operator=(const OwnedDescriptor&) = delete;
-
-  int number() const { return number_; }
-
- private:
-  int number_;
-};
 
 vision::Refusal short_of_resources(const std::system_error& error) {
   return {Kind::busy, fmt::format("the extractor could not be run ({}); try again", error.what())};
@@ -88,10 +75,8 @@ std::string answer_in(const OwnedDescriptor& file) {
 class Extractor::Process {
  public:
   Process(const std::filesystem::path& program, const ExtractorOptions& options) {
-    std::array<int, 2> ends{};
-    or_throw(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), "socketpair");
-    socket_.emplace(ends[0]);
-    spawn(program, OwnedDescriptor(ends[1]));
+    // Without huge pages, page faults would take a fifth of a picture's time.
+    pid_ = start_child({program, "--serve"}, {"GLIBC_TUNABLES=glibc.malloc.hugetlb=1"}, socket_);
     const rlimit memory{options.memory_limit_mib << 20, options.memory_limit_mib << 20};
     const rlimit none{0, 0};
     if (!kHasShadowMemory) {
@@ -142,26 +127,6 @@ class Extractor::Process {
       pid_ = 0;
     }
     return status != 0 ? status : W_EXITCODE(vision::kExtractorShortOfResources, 0);
-  }
-
-  // The child gets neither our environment, which may hold the token, nor our files.
-  void spawn(std::string program, const OwnedDescriptor& input) {
-    posix_spawn_file_actions_t actions;
-    posix_spawn_file_actions_init(&actions);
-    posix_spawn_file_actions_adddup2(&actions, input.number(), STDIN_FILENO);
-    posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, "/dev/null", O_WRONLY, 0);
-    posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
-    posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
-    std::string serve = "--serve";
-    const std::array<char*, 3> arguments{program.data(), serve.data(), nullptr};
-    // Page faults would take a fifth of a picture's time.
-    std::string huge_pages = "GLIBC_TUNABLES=glibc.malloc.hugetlb=1";
-    const std::array<char*, 2> environment{huge_pages.data(), nullptr};
-    const int error = posix_spawn(&pid_, program.c_str(), &actions, nullptr, arguments.data(), environment.data());
-    posix_spawn_file_actions_destroy(&actions);
-    if (error != 0) {
-      throw std::system_error(error, std::generic_category(), program);
-    }
   }
 
   std::optional<OwnedDescriptor> socket_;

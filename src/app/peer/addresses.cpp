@@ -10,6 +10,8 @@
 #include <memory>
 #include <stdexcept>
 
+#include "app/child_process.h"
+
 namespace mosaic::app {
 namespace {
 
@@ -28,6 +30,11 @@ bool can_bind(int type, Address address) {
 }
 
 }  // namespace
+
+std::string host_text(uint32_t host) {
+  const std::string text = Address{host}.text();
+  return text.substr(0, text.find(':'));
+}
 
 std::string with_port(std::string_view text, uint16_t default_port) {
   return text.find(':') == std::string_view::npos ? fmt::format("{}:{}", text, default_port) : std::string(text);
@@ -96,6 +103,16 @@ bool is_this_machine(Address address) {
     }
   }
   return false;
+}
+
+uint32_t own_host_towards(Address other) {
+  const OwnedDescriptor probe(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(other.port), .sin_addr = {htonl(other.host)}};
+  auto* const generic = reinterpret_cast<sockaddr*>(&address);
+  socklen_t size = sizeof address;
+  const bool has_route = probe.number() >= 0 && connect(probe.number(), generic, size) == 0 &&
+                         getsockname(probe.number(), generic, &size) == 0;
+  return has_route ? ntohl(address.sin_addr.s_addr) : kAnyHost;
 }
 
 bool port_pair_is_free(uint16_t port) {

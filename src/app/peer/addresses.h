@@ -11,6 +11,7 @@ namespace mosaic::app {
 inline constexpr uint32_t kAnyHost = 0;
 inline constexpr uint32_t kLoopbackHost = 0x7f000001;
 
+std::string host_text(uint32_t host);
 // "HOST:PORT", from that or from "HOST".
 std::string with_port(std::string_view text, uint16_t default_port);
 // Reads HOST:PORT, where HOST is an IPv4 address or a name to look up now. Throws std::runtime_error, naming `option`.
@@ -27,6 +28,8 @@ bool is_local(Address address);
 // Whether one of its interfaces has the address; false if they cannot be listed. That the address can be bound proves
 // nothing, since net.ipv4.ip_nonlocal_bind allows any.
 bool is_this_machine(Address address);
+// The host that this machine would send from, or kAnyHost if it has no route. Sends nothing.
+uint32_t own_host_towards(Address other);
 // Whether a peer could take `port` for datagrams and the next one for HTTP.
 bool port_pair_is_free(uint16_t port);
 

@@ -7,6 +7,7 @@
 #include "app/peer/commands.h"
 #include "app/peer/defaults.h"
 #include "app/peer/membership.h"
+#include "app/peer/secret_files.h"
 #include "app/peer/steward_key_file.h"
 #include "app/shell_word.h"
 #include "dht/config.h"
@@ -95,7 +96,7 @@ void init(const InitSettings& settings) {
   fmt::print(stderr,
              "That is the invite. Keep it secret: whoever has it can join.\n"
              "Within {} minutes run `mosaic peer --data {}`. The network begins once {} more peers have joined with\n"
-             "`mosaic peer --data DIR --listen HOST:PORT --join INVITE`.\n"
+             "`mosaic peer --join INVITE`, to which those on one machine add --data DIR and --listen HOST:PORT.\n"
              "Keep a copy of {}. Only that key can expel members and block images.\n",
              RightToFound::kLifetime.count(), shell_word(settings.data.string()), settings.peers - 1,
              steward_key.string());
@@ -106,7 +107,8 @@ void init(const InitSettings& settings) {
 void add_init_command(CLI::App& program) {
   const auto settings = std::make_shared<InitSettings>();
   CLI::App& command = *program.add_subcommand("init", "Found a network, once, and print its invite");
-  command.add_option("--data", settings->data, "The founding peer's data folder")->type_name("DIR")->required();
+  command.add_option("--data", settings->data, "The founding peer's data folder (default: ~/.local/share/mosaic/data)")
+      ->type_name("DIR");
   command
       .add_option("--listen", settings->listen,
                   "The founding peer's UDP address (default: as last time, or 127.0.0.1:7100)")
@@ -128,7 +130,12 @@ void add_init_command(CLI::App& program) {
       ->type_name("FILE")
       ->envname("MOSAIC_STEWARD_KEY");
   command.add_flag("--json", settings->json, "Print JSON");
-  command.callback([settings] { init(*settings); });
+  command.callback([settings, &command] {
+    if (command.count("--data") == 0) {
+      settings->data = default_data_folder();
+    }
+    init(*settings);
+  });
 }
 
 }  // namespace mosaic::app

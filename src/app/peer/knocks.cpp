@@ -18,9 +18,11 @@ constexpr Duration kPortLife = 10s;
 // Each side port calls as a run of its own, and the desk would remember them all.
 constexpr Duration kDeskLife = 1h;
 
-Task<bool> knock(transport::Rpc* rpc, transport::Contact door) {
-  const std::optional<transport::Reply> reply = co_await rpc->call(door, kKnock, {}, {.timeout = kKnockTime});
-  co_return reply.has_value() && (reply->from == door.incarnation);
+enum class Answer : uint8_t { none, by_the_run, by_another };
+
+Task<Answer> knock(transport::Rpc* rpc, transport::Contact door) {
+  const auto reply = co_await rpc->call(door, kKnock, {}, {.timeout = kKnockTime});
+  co_return !reply ? Answer::none : reply->from == door.incarnation ? Answer::by_the_run : Answer::by_another;
 }
 
 }  // namespace
@@ -100,15 +102,20 @@ Task<wire::KnockReport> Knocks::knock_for(transport::Contact asker, wire::KnockR
   const Address named = Address::unpack(request.address());
   const Address seen{asker.address.host, named.port};
   const transport::Incarnation run{request.incarnation()};
-  std::vector<Task<bool>> knocks;
+  report.set_knocked(true);
+  report.set_seen_host(seen.host);
+  if (named.host == kAnyHost) {
+    co_return report;
+  }
+  std::vector<Task<Answer>> knocks;
   knocks.push_back(knock(&port->desk.rpc, {named, run}));
   if (request.look_elsewhere() && seen != named) {
     knocks.push_back(knock(&port->desk.rpc, {seen, run}));
   }
-  const std::vector<bool> heard = co_await when_all(runtime_.clock, std::move(knocks));
-  report.set_knocked(true);
-  report.set_reached(heard.front());
-  report.set_other_host(!heard.front() && heard.back() ? seen.host : kAnyHost);
+  const std::vector<Answer> answers = co_await when_all(runtime_.clock, std::move(knocks));
+  report.set_reached(answers.front() == Answer::by_the_run);
+  report.set_other_host(!report.reached() && answers.back() == Answer::by_the_run ? seen.host : kAnyHost);
+  report.set_is_taken(answers.back() == Answer::by_another);
   co_return report;
 }
 

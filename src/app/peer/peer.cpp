@@ -67,7 +67,7 @@ Membership find_membership(const PeerSettings& settings) {
 }
 
 bool must_forget_advertise(const PeerSettings& settings, const Membership& membership) {
-  // A peer that listens on all addresses cannot start without one, and may have found it by itself.
+  // A peer that listens on all addresses may have found it by itself, and would have to wait for others to do so again.
   const bool is_optional = !membership.listen || membership.listen->host != kAnyHost;
   return (settings.has_config_file && membership.advertise_is_from_config_file) ||
          (settings.reset_options && is_optional);
@@ -88,13 +88,12 @@ Address choose_listen_address(const PeerSettings& settings, Membership& membersh
   if (settings.node.dht.client_only) {
     return membership.listen.value_or(Address{one_machine ? kLoopbackHost : kAnyHost, 0});
   }
-  if (!membership.listen && !one_machine) {
-    throw std::runtime_error(
-        "the network is on other machines, so give --listen HOST:PORT with an address at which they can reach this "
-        "one, or --client-only if there is none");
+  const Address on_loopback = *Address::parse(kDefaultListenAddress);
+  const Address listen = membership.listen.value_or(one_machine ? on_loopback : Address{kAnyHost, on_loopback.port});
+  // Any other peer is told its address by those on other machines.
+  if (one_machine || membership.right_to_found || membership.advertise) {
+    require_advertisable(membership.advertise.value_or(listen));
   }
-  const Address listen = membership.listen.value_or(*Address::parse(kDefaultListenAddress));
-  require_advertisable(membership.advertise.value_or(listen));
   return listen;
 }
 
@@ -286,7 +285,7 @@ bool is_awaited(search::Node& node, const Membership& membership) {
 Address address_of_client(Address bound) { return {is_loopback(bound) ? bound.host : kAnyHost, bound.port}; }
 
 // Nothing if the peer is to end.
-std::optional<NextRun> run_once(PeerSettings settings, bool stands_by) {
+std::optional<NextRun> run_once(PeerSettings settings, bool stands_by, Router& router) {
   Membership membership = find_membership(settings);
   settings.node.dht.client_only |= membership.invite.ticket && membership.invite.ticket->role != members::Role::hold;
   const Address wanted = choose_listen_address(settings, membership);
@@ -392,7 +391,7 @@ std::optional<NextRun> run_once(PeerSettings settings, bool stands_by) {
   node.rpc().check_versions(&versions);
   Probes probes(runtime, node, options.dht);
   HealthWatch health(runtime, node, options.dht);
-  if (!must_be_reached || (!stands_by && is_awaited(node, membership))) {
+  if (!must_be_reached || (!stands_by && place.is_known() && is_awaited(node, membership))) {
     door.open();
   }
   std::optional<ReachWatch> reach_watch;
@@ -401,7 +400,8 @@ std::optional<NextRun> run_once(PeerSettings settings, bool stands_by) {
       next_run = how;
       process.stop();
     };
-    reach_watch.emplace(ReachWatch::Peer{runtime, node, door, knocks, probes, place, options.dht.contacts, stands_by,
+    reach_watch.emplace(ReachWatch::Peer{runtime, node, door, knocks, probes, router, place, options.dht.contacts,
+                                         stands_by, options.dht.founding_peers > 0,
                                          std::bind_front(&HealthWatch::set_reach_advice, &health), restart});
   } else {
     probes.check_by_replies();
@@ -477,15 +477,16 @@ std::optional<NextRun> run_once(PeerSettings settings, bool stands_by) {
   if (const std::optional<std::string> reason = node.dht().gate().why_ended(); reason && !must_end) {
     throw dht::TooOld(*reason);
   }
-  runtime.log.info("stopping");
+  runtime.log.info(next_run && !must_end ? "stopping, to start again" : "stopping");
   return must_end ? std::nullopt : next_run;
 }
 
 }  // namespace
 
 void run_peer(PeerSettings settings) {
+  Router router(!settings.no_port_mapping);
   bool stands_by = false;
-  while (const std::optional<NextRun> next = run_once(settings, stands_by)) {
+  while (const std::optional<NextRun> next = run_once(settings, stands_by, router)) {
     stands_by = next->stands_by;
     settings.node.dht.client_only |= next->is_guest;
     settings.rejoin &= !next->is_rejoining;

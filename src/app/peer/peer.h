@@ -18,6 +18,7 @@ struct PeerSettings {
   std::string listen;
   std::string advertise;
   bool advertise_is_from_config_file = false;
+  bool no_port_mapping = false;
   std::string http;
   std::vector<std::string> http_names;
   std::string public_http;

@@ -105,13 +105,55 @@ void apply_kept_options(CLI::App& command, PeerSettings& settings) {
   }
 }
 
-void add_place_options(CLI::App& command, PeerSettings& settings) {
-  command.add_option("--data", settings.data, "This peer's data folder (required)")->type_name("DIR");
+void add_volunteer_options(CLI::App& command, PeerSettings& settings) {
+  // CLI11 would turn a negative size into a huge one, and so into no limit.
+  const CLI::Validator size(
+      [](std::string& text) {
+        return text.find('-') == std::string::npos ? CLI::AsSizeValue(true)(text) : "a size cannot be negative";
+      },
+      "");
   command
-      .add_option("--listen", settings.listen, "UDP address for other peers (default: as last time, or 127.0.0.1:7100)")
+      .add_option("--join", settings.invite,
+                  "The network's invite, or a file that holds it; needed while the folder is empty")
+      ->type_name("INVITE")
+      ->envname("MOSAIC_INVITE");
+  command.add_option("--data", settings.data, "This peer's data folder (default: ~/.local/share/mosaic/data)")
+      ->type_name("DIR");
+  command
+      .add_option("--max-disk", settings.node.store.max_disk_bytes, "Most disk to use, such as 500MB (default: 20GiB)")
+      ->type_name("SIZE")
+      ->transform(size)
+      ->check(CLI::Range(kLeastDisk, UINT64_MAX).description(""));
+  command
+      .add_option("--max-upload", settings.max_upload,
+                  "Most bytes a second to send to peers, 0 for no limit (default: 2MiB on a public address, else 0)")
+      ->type_name("SIZE")
+      ->transform(size);
+  command.add_option("--max-cores", settings.cores, "Most cores to answer requests with when busy (default: up to 8)")
+      ->type_name("N")
+      ->check(CLI::Range(1, 8).description(""));
+  settings.node.dht.is_part_time = [] { return real::share_of_time_asleep() > kPartTimeSleep; };
+  command.add_flag_function(
+      "--part-time",
+      [&settings](int64_t count) {
+        settings.node.dht.is_part_time = [count] { return count > 0; };
+        settings.node.dht.counts_absences = false;
+      },
+      "This machine is often off, so writes must not wait for it (default: if it has been)");
+  command.add_flag("--client-only", settings.node.dht.client_only, "Search and publish, but hold no copies");
+  command.add_flag("--no-thumbnails", settings.no_thumbnails, "Publish without thumbnails");
+}
+
+void add_address_options(CLI::App& command, PeerSettings& settings) {
+  command
+      .add_option("--listen", settings.listen,
+                  "UDP address for other peers (default: port 7100, on loopback only if the invite's peers are)")
       ->type_name("HOST:PORT");
-  command.add_option("--advertise", settings.advertise, "Where other peers reach this one, if not at --listen")
+  command
+      .add_option("--advertise", settings.advertise,
+                  "Where other peers reach this one (default: --listen, or for 0.0.0.0 where they see it)")
       ->type_name("HOST:PORT");
+  command.add_flag("--no-port-mapping", settings.no_port_mapping, "Never ask the router for a port by UPnP or NAT-PMP");
   command
       .add_option("--http", settings.http,
                   "Address of the web page and the API (default: 127.0.0.1, on the port after --listen's)")
@@ -123,29 +165,27 @@ void add_place_options(CLI::App& command, PeerSettings& settings) {
   command
       .add_option("--allow-origin", settings.allowed_origins, "A site whose pages may use --public-http, or * for all")
       ->type_name("URL");
-  command
-      .add_option("--join", settings.invite,
-                  "The network's invite, or a file that holds it; needed while the folder is empty")
-      ->type_name("INVITE")
-      ->envname("MOSAIC_INVITE");
+}
+
+void add_place_options(CLI::App& command, PeerSettings& settings) {
   command
       .add_option("--machine", settings.node.dht.machine,
                   "Peers with one label fail together (default: one for each running kernel)")
       ->type_name("NAME");
-  settings.node.dht.is_part_time = [] { return real::share_of_time_asleep() > kPartTimeSleep; };
-  command.add_flag_function(
-      "--part-time",
-      [&settings](int64_t count) {
-        settings.node.dht.is_part_time = [count] { return count > 0; };
-        settings.node.dht.counts_absences = false;
-      },
-      "This machine is often off, so writes must not wait for it (default: if it has been)");
-  command.add_flag("--always-confirm", settings.node.dht.always_confirm,
-                   "Slower searches that stay right even if four or more machines are frozen together");
-  command.add_flag("--allow-one-machine", settings.node.dht.allow_one_machine,
-                   "For this run, let the network save writes on one machine though it has had three");
   command.add_option("--region", settings.node.dht.region, "Peers with one label are near each other")
       ->type_name("NAME");
+  command
+      .add_option("--capacity", settings.node.dht.capacity,
+                  "This peer's share of the load, from 0.01 to 100 times an ordinary peer's (default: 1)")
+      ->type_name("X")
+      ->check(CLI::Range(0.01, 100.0).description(""));
+}
+
+// Returns --config.
+const CLI::Option* add_file_options(CLI::App& command, PeerSettings& settings) {
+  const CLI::Option* config = command.add_option("--config", "A file of `option = value` lines; the command line wins")
+                                  ->type_name("FILE")
+                                  ->check(CLI::ExistingFile.description(""));
   command
       .add_option("--token-file", settings.token_file,
                   "The token for writes, made if missing (default: ~/.config/mosaic/token)")
@@ -154,112 +194,81 @@ void add_place_options(CLI::App& command, PeerSettings& settings) {
       .add_option("--publisher-key", settings.publisher_key_file,
                   "The key that signs listings, made at the first start (default: ~/.config/mosaic/publisher.key)")
       ->type_name("FILE");
+  return config;
 }
 
-void add_limit_options(CLI::App& command, PeerSettings& settings) {
-  const std::string group = "Limits";
-  // CLI11 would turn a negative size into a huge one, and so into no limit.
-  const CLI::Validator size(
-      [](std::string& text) {
-        return text.find('-') == std::string::npos ? CLI::AsSizeValue(true)(text) : "a size cannot be negative";
-      },
-      "");
-  command
-      .add_flag("--client-only", settings.node.dht.client_only,
-                "Search and publish, but hold no copies; works behind a router")
-      ->group(group);
-  command
-      .add_option("--max-disk", settings.node.store.max_disk_bytes, "Most disk to use, such as 500MB (default: 20GiB)")
-      ->type_name("SIZE")
-      ->transform(size)
-      ->check(CLI::Range(kLeastDisk, UINT64_MAX).description(""))
-      ->group(group);
-  command
-      .add_option("--max-upload", settings.max_upload,
-                  "Most bytes a second to send to peers, 0 for no limit (default: 2MiB on a public address, else 0)")
-      ->type_name("SIZE")
-      ->transform(size)
-      ->group(group);
-  command.add_option("--max-cores", settings.cores, "Most cores to answer requests with when busy (default: up to 8)")
-      ->type_name("N")
-      ->check(CLI::Range(1, 8))
-      ->group(group);
-  command
-      .add_option("--capacity", settings.node.dht.capacity,
-                  "This peer's share of the load, relative to an ordinary peer's")
-      ->check(CLI::Range(0.01, 100.0))
-      ->capture_default_str()
-      ->group(group);
-  command.add_flag("--no-thumbnails", settings.no_thumbnails, "Publish without thumbnails")->group(group);
+void add_options_for_one_start(CLI::App& command, PeerSettings& settings) {
+  command.add_flag("--reset-options", settings.reset_options,
+                   "Forget the options of earlier starts, which otherwise stay");
+  command.add_flag("--rejoin", settings.rejoin,
+                   "Join although this peer has left, or the network turns its folder away; its records come along");
+  command.add_flag("--new-publisher", settings.new_publisher, "Give up a lost publisher key, and with it its listings");
+  command.add_flag("--allow-one-machine", settings.node.dht.allow_one_machine,
+                   "Let the network save writes on one machine though it has had three");
 }
 
 void add_tuning_options(CLI::App& command, PeerSettings& settings) {
-  const std::string group = "Tuning and experiments";
   index::IndexOptions& index = settings.node.index;
   const auto add_switch_off = [&](const std::string& name, const std::vector<bool*>& features,
                                   const std::string& help) {
-    command
-        .add_flag_callback(
-            name, [features] { std::ranges::for_each(features, [](bool* on) { *on = false; }); }, help)
-        ->group(group);
+    command.add_flag_callback(
+        name, [features] { std::ranges::for_each(features, [](bool* on) { *on = false; }); }, help);
   };
+  command.add_flag("--always-confirm", settings.node.dht.always_confirm,
+                   "Slower searches that stay right even if four or more machines are frozen together");
   command
       .add_option("--split-at", index.split_at,
                   "List length at which a word splits (default: suits the network's size)")
       ->type_name("POSTINGS")
-      ->check(CLI::Range(int64_t{1}, INT64_MAX).description(""))
-      ->group(group);
+      ->check(CLI::Range(int64_t{1}, INT64_MAX).description(""));
   command
       .add_option("--handover-rate", index.handover_postings_per_second,
                   "Postings a second copied for splits and merges")
       ->type_name("POSTINGS")
       ->check(CLI::Range(int64_t{1}, INT64_MAX).description(""))
-      ->capture_default_str()
-      ->group(group);
+      ->capture_default_str();
   command
       .add_option("--hubs-from", settings.node.dht.hubs_from_peers, "Network size from which publishes go through hubs")
       ->type_name("PEERS")
       ->check(CLI::Range(int64_t{1}, INT64_MAX).description(""))
-      ->capture_default_str()
-      ->group(group);
-  command.add_flag("--freeze-vocabulary", index.frozen, "Start no split or merge")->group(group);
+      ->capture_default_str();
+  command.add_flag("--freeze-vocabulary", index.frozen, "Start no split or merge");
   add_switch_off("--no-adapt", {&index.adapt, &settings.node.dht.balance},
                  "Neither split words nor move ranges for their load");
   add_switch_off("--no-border-merges", {&index.border_merges}, "Keep borders that cut through clusters");
+}
+
+void add_test_options(CLI::App& command, PeerSettings& settings) {
   command
       .add_option_function<double>(
           "--impair-loss", [&settings](double percent) { settings.impairment.loss = percent / 100; },
           "Drop this share of the datagrams sent")
       ->type_name("PERCENT")
-      ->check(CLI::Range(0.0, 100.0))
-      ->group(group);
+      ->check(CLI::Range(0.0, 100.0).description(""));
   command
       .add_option_function<double>(
           "--impair-delay-ms",
           [&settings](double ms) { settings.impairment.delay = std::chrono::round<Duration>(ms * 1ms); },
           "Delay the datagrams sent")
       ->type_name("MS")
-      ->check(CLI::Range(0.0, 10'000.0))
-      ->group(group);
-  command
-      .add_flag("--impair-other-hosts-only", settings.impair_other_hosts_only,
-                "Spare the datagrams sent to --listen's host")
-      ->group(group);
+      ->check(CLI::Range(0.0, 10'000.0).description(""));
+  command.add_flag("--impair-other-hosts-only", settings.impair_other_hosts_only,
+                   "Spare the datagrams sent to --listen's host");
 }
 
 // Returns --config. The options point into `settings`.
 const CLI::Option* add_options(CLI::App& command, PeerSettings& settings) {
-  const CLI::Option* config = command.add_option("--config", "A file of `option = value` lines; the command line wins")
-                                  ->type_name("FILE")
-                                  ->check(CLI::ExistingFile.description(""));
-  command.add_flag("--reset-options", settings.reset_options,
-                   "Forget the options of earlier starts, which otherwise stay");
-  command.add_flag("--rejoin", settings.rejoin,
-                   "Join although this peer has left, or the network turns its folder away; its records come along");
-  command.add_flag("--new-publisher", settings.new_publisher, "Give up a lost publisher key, and with it its listings");
-  add_place_options(command, settings);
-  add_limit_options(command, settings);
-  add_tuning_options(command, settings);
+  const auto under = [&](const std::string& heading) -> CLI::App& {
+    command.option_defaults()->group(heading);
+    return command;
+  };
+  add_volunteer_options(command, settings);
+  add_address_options(under("Addresses"), settings);
+  add_place_options(under("Where copies go"), settings);
+  const CLI::Option* config = add_file_options(under("Files"), settings);
+  add_options_for_one_start(under("For one start"), settings);
+  add_tuning_options(under("Tuning"), settings);
+  add_test_options(under("For tests"), settings);
   return config;
 }
 
@@ -284,13 +293,15 @@ void require_peer_options(const std::vector<std::string>& options) {
 
 void add_peer_command(CLI::App& program) {
   const auto settings = std::make_shared<PeerSettings>();
-  CLI::App* command = program.add_subcommand("peer", "Run one peer in the foreground, until SIGTERM");
+  CLI::App* command = program.add_subcommand("peer", "Run one peer until SIGTERM; --join INVITE is all that it needs");
   const CLI::Option* config = add_options(*command, *settings);
   command->callback([settings, command, config] {
     const std::set<std::string> from_config_file =
         config->empty() ? std::set<std::string>() : apply_config_file(*command, config->as<std::string>());
-    if (settings->data.empty()) {
-      throw CLI::RequiredError("--data");
+    if (command->count("--data") == 0) {
+      settings->data = default_data_folder();
+    } else if (settings->data.empty()) {
+      throw CLI::ValidationError("--data needs a folder");
     }
     if (was_expelled(settings->data)) {
       exit_with(kShutOutExitCode, fmt::format("the peer in {} was expelled from its network", settings->data.string()));

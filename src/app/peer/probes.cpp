@@ -76,11 +76,9 @@ void Probes::note_silence(const std::vector<Address>& asked) {
   std::ranges::transform(asked, names.begin(), &Address::text);
   note({false, fmt::format("{} {}. Check that they are running and that the invite is theirs.", kOpening,
                            fmt::join(names, ", "))});
-  if (!options_.client_only) {
+  if (const Address self = node_.rpc().self().address; !options_.client_only && self.host != 0) {
     reachability_.explanation += fmt::format(
-        " Replies go to {}: behind a router, forward that UDP port and give the public address with --advertise, "
-        "or run with --client-only.",
-        node_.rpc().self().address.text());
+        " Replies go to {}: check any --advertise, and that the firewall lets UDP out and in.", self.text());
   }
   runtime_.log.warn(reachability_.explanation);
 }

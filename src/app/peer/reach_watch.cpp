@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "app/peer/addresses.h"
+#include "app/peer/reach_advice.h"
 #include "dht/directory/directory.h"
 #include "dht/gossip/gossip.h"
 
@@ -22,6 +23,8 @@ constexpr Duration kSilence = 2s;
 // Calls to several peers have failed in this time.
 constexpr Duration kUnanswered = 8s;
 constexpr Duration kHandOverTime = 10min;
+constexpr Duration kShortestRouterPause = 1s;
+constexpr Duration kLongestRouterPause = 1min;
 constexpr size_t kHelpers = 4;
 constexpr size_t kCandidates = 32;
 constexpr size_t kMostSilent = 256;
@@ -37,27 +40,23 @@ uint64_t datagrams(const std::array<transport::Traffic, transport::kPriorities>&
 // While the line is down, a neighbour at home still reaches the peer, but the rest of the network never would there.
 bool reaches_as_far(Address found, Address old) { return !is_loopback(found) && (!is_local(found) || is_local(old)); }
 
-std::string how_to_open(const Place& place) {
-  if (is_loopback(place.listen)) {
-    return fmt::format("Give --listen 0.0.0.0:{} and --advertise with this machine's public address",
-                       place.listen.port);
-  }
-  return fmt::format(
-      "Forward that UDP port to this machine's port {}, open it in the firewall, and check that --advertise gives the "
-      "public address",
-      place.listen.port);
-}
-
 }  // namespace
 
 ReachWatch::ReachWatch(Peer peer) : peer_(std::move(peer)), clock_(peer_.runtime.clock) {
   if (peer_.stands_by) {
     explain_failure();
   }
+  if (peer_.place.is_known() && !is_this_machine(peer_.place.advertise)) {
+    tasks_.spawn(look_outside());
+  }
   tasks_.spawn(watch());
 }
 
 Task<> ReachWatch::watch() {
+  while (!peer_.place.is_known()) {
+    co_await look_outside();
+    co_await Sleep(clock_, kShortestPause);
+  }
   bool is_routine = false;
   for (Duration pause = kShortestPause;;) {
     is_routine = co_await check(is_routine);
@@ -93,38 +92,43 @@ Task<bool> ReachWatch::check(bool is_routine) {
   const transport::Rpc& rpc = peer_.node.rpc();
   const uint64_t received = datagrams(rpc.counters().received);
   const std::vector<Address> helpers = choose_helpers(is_routine ? 1 : kHelpers);
-  std::vector<Task<Reports::value_type>> questions;
-  questions.reserve(helpers.size());
-  for (const Address helper : helpers) {
-    questions.push_back(peer_.knocks.ask(helper, peer_.place.advertise, judge_.is_failing()));
-  }
-  const Reports reports = co_await when_all(clock_, std::move(questions));
+  const Reports reports = co_await ask_all(helpers, peer_.place.advertise);
 
   ReachJudge::Round round{.port_is_sound = datagrams(rpc.counters().received) != received && !rpc.is_congested()};
   Address witness;
   for (size_t i = 0; i < helpers.size(); ++i) {
-    if (const auto& report = reports[i]; !report) {
-      silent_.insert(helpers[i]);
-    } else if (report->reached()) {
+    if (const auto& report = reports[i]; report && report->reached()) {
       ++round.reached;
       witness = helpers[i];
-    } else {
+    } else if (report) {
       ++round.missed;
     }
   }
+  if (round.fails()) {
+    peer_.router.note_port_taken(std::ranges::any_of(reports, [](const auto& one) { return one && one->is_taken(); }));
+  }
   judge_.add(round, clock_.now(), peer_.door.is_open());
-  if (const std::optional<Place> found = round.reached == 0 ? better_place(reports) : std::nullopt) {
-    peer_.runtime.log.warn(
-        fmt::format("the others no longer reach this peer at {}, so it starts again on {}, known as {}",
-                    peer_.place.advertise.text(), found->listen.text(), found->advertise.text()));
+  std::optional<Place> found = round.reached == 0 ? better_place(reports) : std::nullopt;
+  if (!found && (round.passes() || judge_.has_doubts())) {
+    found = co_await offered_place(round.reached == 0);
+  }
+  if (found) {
+    peer_.runtime.log.warn(fmt::format("the others do not reach this peer at {}, so it starts again on {}, known as {}",
+                                       peer_.place.advertise.text(), found->listen.text(), found->advertise.text()));
     peer_.restart({.moved_to = found});
     co_return false;
+  }
+  if (round.fails()) {
+    ask_router();
   }
   act_on_verdict();
   if (round.passes()) {
     silent_.clear();
-    peer_.probes.note({true, fmt::format("The peer at {} reached this one at {}, as a stranger would.", witness.text(),
-                                         peer_.place.advertise.text())});
+    router_pause_ = std::min(router_pause_, kShortestRouterPause);
+    const bool is_mapped = peer_.router.forwarded_port() == peer_.place.advertise.port;
+    peer_.probes.note({true, fmt::format("The peer at {} reached this one at {}, as a stranger would.{}",
+                                         witness.text(), peer_.place.advertise.text(),
+                                         is_mapped ? " The router forwards that port at this peer's request." : "")});
     peer_.advise(std::nullopt);
   } else if (judge_.has_doubts()) {
     explain_failure();
@@ -132,6 +136,75 @@ Task<bool> ReachWatch::check(bool is_routine) {
     peer_.probes.note_silence(helpers);
   }
   co_return round.passes();
+}
+
+Task<ReachWatch::Reports> ReachWatch::ask_all(std::vector<Address> helpers, Address address) {
+  std::vector<Task<Reports::value_type>> questions;
+  for (const Address helper : helpers) {
+    questions.push_back(ask(helper, address));
+  }
+  co_return co_await when_all(clock_, std::move(questions));
+}
+
+Task<ReachWatch::Reports::value_type> ReachWatch::ask(Address helper, Address address) {
+  const Reports::value_type report = co_await peer_.knocks.ask(helper, address, judge_.is_failing());
+  if (report) {
+    note_seen_host(helper, report->seen_host());
+  } else {
+    silent_.insert(helper);
+  }
+  co_return report;
+}
+
+Task<> ReachWatch::look_outside() {
+  const std::vector<Address> helpers = choose_helpers(kHelpers);
+  const Reports reports = co_await ask_all(helpers, Address());
+  if (!peer_.place.is_known() && std::ranges::none_of(reports, &Reports::value_type::has_value)) {
+    peer_.probes.note_silence(helpers);
+  }
+}
+
+void ReachWatch::note_seen_host(Address helper, uint32_t seen) {
+  // A helper at a public address that sees a private one is behind the same router.
+  const Address outside{reaches_as_far({seen}, helper) ? seen : helper.host, peer_.place.listen.port};
+  if (is_loopback(outside)) {
+    return;
+  }
+  const uint32_t own = own_host_towards(helper);
+  if (seen == outside.host && (peer_.place.listen.host == kAnyHost || peer_.place.listen.host == own)) {
+    peer_.router.note_path(own, seen);
+  }
+  // Even if knocks get through, since they may do so by what is left of an earlier run's hour.
+  if (router_pause_ == Duration()) {
+    ask_router();
+  }
+  if (!peer_.place.is_known()) {
+    peer_.runtime.log.info(fmt::format("the peer at {} sees this one at {}", helper.text(), host_text(outside.host)));
+    peer_.restart({.moved_to = Place{peer_.place.listen, outside}});
+  }
+}
+
+void ReachWatch::ask_router() {
+  if (peer_.router.hosts() && clock_.now() >= router_asked_ + router_pause_) {
+    peer_.router.ask_to_forward(peer_.place.listen.port, peer_.place.advertise.port);
+    router_asked_ = clock_.now();
+    router_pause_ = std::clamp(2 * router_pause_, kShortestRouterPause, kLongestRouterPause);
+  }
+}
+
+Task<std::optional<Place>> ReachWatch::offered_place(bool is_needed) {
+  const std::optional<uint16_t> port = peer_.router.forwarded_port();
+  if (!port || port == peer_.place.advertise.port || !peer_.router.hosts()) {
+    co_return std::nullopt;
+  }
+  const Address offered{peer_.router.hosts()->outside, *port};
+  // Two holders behind one router call each other at its public address, which not every router leads back in.
+  if (is_needed &&
+      (!peer_.router.is_port_taken() || (co_await peer_.knocks.ask(offered, Address(), false)).has_value())) {
+    co_return Place{peer_.place.listen, offered};
+  }
+  peer_.router.give_back();
+  co_return std::nullopt;
 }
 
 std::vector<Address> ReachWatch::choose_helpers(size_t most) {
@@ -178,7 +251,13 @@ std::optional<Place> ReachWatch::better_place(const Reports& reports) const {
 
 void ReachWatch::act_on_verdict() {
   const Verdict verdict = judge_.verdict();
-  if (peer_.door.is_open()) {
+  // As a laptop away from home. No reply reaches it, so it can neither serve nor hand over, and keeps its copies.
+  const bool is_cut_off_by_router =
+      peer_.router.hosts() && judge_.has_doubts() && peer_.node.dht().gossip().unanswered_for() >= kUnanswered;
+  if (peer_.door.is_open() && is_cut_off_by_router &&
+      (!peer_.is_founding || peer_.node.dht().directory().has_routes())) {
+    peer_.restart({.stands_by = true});
+  } else if (peer_.door.is_open()) {
     peer_.node.dht().directory().declare_unreachable(verdict == Verdict::unreachable);
     if (verdict == Verdict::unreachable && handing_over_.size() == 0) {
       handing_over_.spawn(hand_over());
@@ -204,14 +283,23 @@ Task<> ReachWatch::hand_over() {
 }
 
 void ReachWatch::explain_failure() {
-  std::string effect = "so it holds no copies until they can";
+  std::string effect = "so it works as a client and serves no copies";
   if (peer_.door.is_open()) {
     effect = why_it_stays_ ? fmt::format("and it cannot hand over its copies ({})", *why_it_stays_)
                            : "and if that lasts, its copies go to other peers";
   }
-  const std::string advice = fmt::format(
-      "Strangers cannot reach this peer at {}, {}. {}. Or, only to search and publish, run it with --client-only.",
-      peer_.place.advertise.text(), effect, how_to_open(peer_.place));
+  const std::string advice =
+      advice_on({.listen = peer_.place.listen,
+                 .advertise = peer_.place.advertise,
+                 .router = peer_.router.hosts(),
+                 .may_ask_router = peer_.router.may_be_asked(),
+                 .router_has_agreed = peer_.router.forwarded_port() == peer_.place.advertise.port,
+                 .is_taken = peer_.router.is_port_taken()},
+                effect);
+  // A newcomer is about to start again, and says it then.
+  if (advice != peer_.probes.reachability().explanation && (peer_.stands_by || peer_.door.is_open())) {
+    peer_.runtime.log.warn(advice);
+  }
   peer_.probes.note({false, advice});
   peer_.advise(advice);
 }

@@ -1,5 +1,5 @@
-// Lets a peer hold copies only while strangers reach it, and follows a change of its public address.
-// journal/strangers-must-reach-a-holder.md, journal/changing-addresses.md
+// Lets a peer hold copies only while strangers reach it, finds and follows its public address, and asks its router for
+// the port. journal/strangers-must-reach-a-holder.md, journal/changing-addresses.md, journal/joining-from-home.md
 #pragma once
 
 #include <functional>
@@ -10,13 +10,17 @@
 #include "app/peer/knocks.h"
 #include "app/peer/probes.h"
 #include "app/peer/reach_rules.h"
+#include "app/peer/router.h"
 #include "search/node.h"
 
 namespace mosaic::app {
 
 struct Place {
   Address listen;
+  // Its host is 0 until another peer has told it.
   Address advertise;
+
+  bool is_known() const { return advertise.host != 0; }
 };
 
 // How a peer goes on after it has ended one run of its node.
@@ -38,9 +42,12 @@ class ReachWatch {
     Door& door;
     Knocks& knocks;
     Probes& probes;
+    Router& router;
     Place place;
     std::vector<Address> contacts;
     bool stands_by;
+    // A restart would cost it the right to found.
+    bool is_founding;
     // Gets what the operator must do for strangers to reach the peer, or nothing if they do.
     std::function<void(std::optional<std::string>)> advise;
     std::function<void(NextRun)> restart;
@@ -55,6 +62,14 @@ class ReachWatch {
   Task<> watch();
   // Returns whether the round passed.
   Task<bool> check(bool is_routine);
+  Task<Reports> ask_all(std::vector<Address> helpers, Address address);
+  Task<Reports::value_type> ask(Address helper, Address address);
+  // Finds the public host and the router without waiting for any knock.
+  Task<> look_outside();
+  void note_seen_host(Address helper, uint32_t seen);
+  void ask_router();
+  // The place at another public port that the router has given, if the peer can use it.
+  Task<std::optional<Place>> offered_place(bool is_needed);
   Task<> rest_while_in_touch();
   std::vector<Address> choose_helpers(size_t most);
   std::optional<Place> better_place(const Reports& reports) const;
@@ -68,6 +83,9 @@ class ReachWatch {
   // Helpers that are passed over until a round passes, or no other is left.
   std::set<Address> silent_;
   std::optional<std::string> why_it_stays_;
+  // Zero until the router has been asked in this run.
+  Duration router_pause_{};
+  Time router_asked_{};
   TaskScope handing_over_;
   TaskScope tasks_;
 };

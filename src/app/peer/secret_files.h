@@ -10,6 +10,7 @@
 
 namespace mosaic::app {
 
+inline std::filesystem::path default_data_folder() { return user_data_folder() / "data"; }
 // Outside the data folder, so that commands find the token, and the key outlives a lost data folder.
 inline std::filesystem::path default_token_file() { return user_config_folder() / "token"; }
 inline std::filesystem::path default_publisher_key_file() { return user_config_folder() / "publisher.key"; }
