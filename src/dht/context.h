@@ -31,6 +31,8 @@ struct Context {
   Time started_at = now();
   // Until then, a sample has shown that most peers answer this one.
   Time reaches_most_until{};
+  // Until then, a forced recovery may go by what this peer has told it of its copies.
+  Time mustered_until{};
   NetworkClock network_clock{runtime.clock, store};
   Neighbours neighbours{now()};
 

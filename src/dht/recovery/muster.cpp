@@ -18,6 +18,7 @@ constexpr Duration kTimeoutOnceHeard = 15s;
 static_assert(kTimeoutOnceHeard < Lineage::kInvitationsLast);
 // A peer that restarts just after its reply keeps the invitation for so long, and for the root to reach it.
 constexpr Duration kInvitationsFresh = Lineage::kTimeToMeetKin - 2s;
+constexpr Duration kAnswerCountsFor = 2min;
 // Where every round is slow, a recovery must still be possible.
 constexpr int kMostInvitations = 4;
 // On a side with half of the peers, seven eighths of such a sample answer once in billions of tries.
@@ -176,6 +177,7 @@ Task<> Muster::reply_once_durable(transport::Request request, std::string reply)
 
 wire::MusterReply Muster::answer(const wire::Muster& question) {
   replicas_.lineage().uphold();
+  context_.mustered_until = context_.now() + kAnswerCountsFor;
   if (question.invitation() != 0) {
     replicas_.lineage().accept_invitation(question.invitation());
   }

@@ -252,7 +252,8 @@ Task<std::optional<wire::RecentReply>> Difference::pull_recent(Config config, tr
 Replica* Difference::admitted_in(const Config& config) {
   const std::optional<size_t> place = config.place_of(context_.self.incarnation);
   if (!place || !config.members[*place].holds()) {
-    return replicas_.at(config);
+    // A recovery that had not heard of the copy would leave it out, and it would pass for one of another past.
+    return context_.now() < context_.mustered_until ? nullptr : replicas_.at(config);
   }
   const Epoch admitted = config.members[*place].admitted;
   Replica* replica = replicas_.containing(config.range.first);

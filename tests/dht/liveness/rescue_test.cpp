@@ -1,3 +1,4 @@
+#include "dht/timing.h"
 #include "tests/dht/replication/test_network.h"
 
 namespace mosaic::dht::testing {
@@ -54,6 +55,21 @@ TEST_P(LastCopy, IsAlsoAfterARestart) {
   last.kill();
   last.start();
   expect_recovery_without_any_holder();
+}
+
+class LastCopyAmongFew : public LastCopy {};
+INSTANTIATE_TEST_SUITE_P(Peers, LastCopyAmongFew, ::testing::Values(24));
+
+TEST_P(LastCopyAmongFew, IsNotCopiedOutBehindTheBackOfARecovery) {
+  network.world.run_for(kReplaceAfter);
+  ASSERT_EQ(other_copies(), 0);
+  const Recovery recovery = network.world.run(last.dht().force_recovery());
+  ASSERT_FALSE(recovery.rebuilt.empty());
+  const auto has_set_a_copy_aside = [this] {
+    return std::ranges::any_of(network.peers,
+                               [](TestPeer& peer) { return !peer.dht().overruled_copies().all().empty(); });
+  };
+  EXPECT_FALSE(network.world.run_until(has_set_a_copy_aside, 10s));
 }
 
 TEST_P(LastCopy, HasItsCopiesDeletedOnceTheRangeServesAgain) {
