@@ -1,5 +1,6 @@
 """`mosaic peer --join INVITE` alone, behind routers that run a real miniupnpd, or none."""
 
+import json
 import sys
 from contextlib import ExitStack
 
@@ -58,9 +59,10 @@ def wait_for_advice(machine, words):
 
 def wait_until_found(machine, picture):
     def is_found():
-        done = machine.mosaic("search", picture)
-        assert done.returncode != 0 or "identical" in done.stdout
-        return done.returncode == 0
+        answer = json.loads(machine.mosaic("search", picture, "--json").stdout)
+        is_complete = answer.get("partial") is False
+        assert not is_complete or answer["results"][0]["match"] == "identical"
+        return is_complete
 
     wait_for(is_found, "a complete answer")
 
