@@ -35,7 +35,8 @@ void print_failure(uint64_t seed, const RunOptions& run, std::string_view what) 
     wide += run.wide.contains(widening) ? fmt::format(" {}", name) : "";
   }
   fmt::print("seed {} FAILED: {}\n  replay: mosaic-simulate --seed {}{}{}{}{} --verbose\n", seed, what, seed, wide,
-             run.uneven ? " --uneven" : "", run.peers > 0 ? fmt::format(" --peers {}", run.peers) : "",
+             std::string(run.uneven ? " --uneven" : "") + (run.only_slowness ? " --only-slowness" : ""),
+             run.peers > 0 ? fmt::format(" --peers {}", run.peers) : "",
              run.storms != RunOptions().storms ? fmt::format(" --storms {}", run.storms) : "");
   std::fflush(stdout);
 }
@@ -141,6 +142,7 @@ int run(int argc, char** argv) {
   app.add_option("--peers", campaign.run.peers, "Peers at the start; by default 3 to 16, and 100 for every 40th seed")
       ->check(CLI::Range(3, 100'000));
   app.add_option("--storms", campaign.run.storms, "Spells of faults in each run")->capture_default_str();
+  app.add_flag("--only-slowness", campaign.run.only_slowness, "Give every storm one slow peer or machine, and no more");
   app.add_flag("--uneven", campaign.run.uneven, "Put those peers on one machine, and add a few small and distant ones");
   const std::map<std::string, Widening> widenings(kWidenings.begin(), kWidenings.end());
   std::vector<std::string> wide;

@@ -162,7 +162,8 @@ RunResult random_run(uint64_t seed, const RunOptions& options) {
   }
   Storm::Backups backups;
   for (size_t storm = 1; storm <= options.storms && !simulation.failed(); ++storm) {
-    const Storm::Kind kind = draw_storm(random, storm == options.storms);
+    const Storm::Kind kind =
+        options.only_slowness ? Storm::Kind::slowness : draw_storm(random, storm == options.storms);
     constexpr std::array kKinds = {"restarts", "deaths", "ruin", "slowness"};
     simulation.cluster.note(fmt::format("storm {} of {}", storm, kKinds.at(static_cast<size_t>(kind))));
     weather_storm(simulation, kind, backups, scale, options.wide);

@@ -16,6 +16,8 @@ struct RunOptions {
   size_t storms = 3;
   // One large machine and a few small, distant ones, which may join later and may be switched off.
   bool uneven = false;
+  // Every storm has one slow peer or machine, and no other fault.
+  bool only_slowness = false;
   std::set<Widening> wide;
   bool verbose = false;
 };
