@@ -43,6 +43,8 @@ constexpr double kSharpFall = 0.6;
 constexpr Duration kDataPatience = 5s;
 constexpr Duration kReadPatience = 10s;
 constexpr Duration kStrayPatience = 35s;
+// A scattered team sends about 50 datagrams a second more. Dissolving it takes as many for this much of a peer's data.
+constexpr double kBytesWorthASecond = 15'000;
 // Each fruitless look, up to this many, lengthens the rest before the next.
 constexpr int kMostRestsInOne = 4;
 // One hot key cannot be divided, so splitting for load has to stop somewhere.
@@ -115,7 +117,11 @@ size_t Balancer::fitting_extra_holders(const Replica& replica) const {
 }
 
 bool Balancer::awaits_sleeper(const Config& config) const {
-  return std::ranges::any_of(config.absentees(context_.network_clock.seconds()), &PeerInfo::is_part_time);
+  const int64_t now = context_.network_clock.seconds();
+  const bool is_worth_a_wait =
+      static_cast<double>(now - config.replaced_at) < loads_.own().bytes() / kBytesWorthASecond;
+  return std::ranges::any_of(config.absentees(now),
+                             [&](const PeerInfo& absent) { return absent.is_part_time || is_worth_a_wait; });
 }
 
 void Balancer::watch() {

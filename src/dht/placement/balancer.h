@@ -27,7 +27,8 @@ class Balancer {
   // From 0 in a small network to 1 in a large one: how dear news is, and each further neighbour.
   double scale() const;
   size_t fitting_extra_holders(const Replica& replica) const;
-  // Whether a part-time holder is away. It will probably be back, so its team is not dissolved.
+  // Whether the team stays as it is for a holder that is away. A part-time one will probably be back. Any other is
+  // waited for until that has cost as much as dissolving the team would.
   bool awaits_sleeper(const Config& config) const;
   void watch();
   bool is_due() const { return context_.now() >= std::min({data_.look_at, reads_.look_at, strays_.look_at}); }

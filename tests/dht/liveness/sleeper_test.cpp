@@ -8,14 +8,14 @@ constexpr size_t kValueBytes = 2000;
 
 class Sleeper : public ::testing::TestWithParam<size_t> {
  protected:
-  Sleeper() {
-    network.put_many(30 * GetParam(), kValueBytes);
+  explicit Sleeper(bool says_so = true, size_t value_bytes = kValueBytes) {
+    network.put_many(30 * GetParam(), value_bytes);
     sleeper.kill();
-    sleeper.options.is_part_time = [] { return true; };
+    sleeper.options.is_part_time = [says_so] { return says_so; };
     sleeper.start();
     network.world.run_for(60s);
     held = ranges_held();
-    bytes_held = static_cast<double>(sleeper.disk.entries.size() * kValueBytes);
+    bytes_held = static_cast<double>(sleeper.disk.entries.size() * value_bytes);
     copied_before = copied() - sleeper.dht().status().repair_bytes_received;
   }
 
@@ -69,6 +69,19 @@ TEST_P(Sleeper, ThatKeptRunningDoesToo) {
   network.world.fabric().isolate(sleeper.host.address());
   sleep_for(4min);
   network.world.fabric().heal();
+  expect_return_after_one_copy();
+}
+
+class UnannouncedSleeper : public Sleeper {
+ protected:
+  UnannouncedSleeper() : Sleeper(false, 30'000) {}
+};
+INSTANTIATE_TEST_SUITE_P(Peers, UnannouncedSleeper, ::testing::Values(100));
+
+TEST_P(UnannouncedSleeper, IsWaitedForIfItsTeamHasMuchToCopy) {
+  sleeper.kill();
+  sleep_for(3min);
+  sleeper.start();
   expect_return_after_one_copy();
 }
 
