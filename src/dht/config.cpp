@@ -137,6 +137,14 @@ bool Config::is_settled_by(std::span<const Assent> assents) const {
     return true;
   }
 
+  // An heir has every vote of the run that is named, so it can have forgotten only what restarted runs gave. Any two
+  // quorums that count those share more voters than can forget. The unrestarted one remembers even unsaved votes.
+  const size_t heirs =
+      seats([](const Assent& one, const PeerInfo& named) { return one.is_saved && one.heir_of == named.incarnation; });
+  if (unrestarted > 0 && 2 * (unrestarted + heirs) > voter_count() + kForgetfulVoters) {
+    return true;
+  }
+
   const size_t of_any_kind = seats([](const Assent& one, const PeerInfo& /*named*/) { return one.is_saved; });
   const size_t on_own_disk =
       seats([](const Assent& one, const PeerInfo& named) { return one.is_saved && one.voter.id == named.id; });
@@ -163,12 +171,6 @@ bool Config::is_settled_by(std::span<const Assent> assents) const {
   const bool with_unsaved = seats(is_known) == voter_count() && wiped <= wiped_allowed &&
                             known_and_saved > kForgetfulVoters + voter_count() - recovery_quorum;
   return with_one_restarted || with_unsaved;
-}
-
-bool Config::is_quorum(std::span<const PeerInfo> answered) const {
-  std::vector<Assent> assents;
-  std::ranges::transform(answered, std::back_inserter(assents), [](const PeerInfo& peer) { return Assent{peer}; });
-  return is_settled_by(assents);
 }
 
 bool Config::is_recovered_by(std::span<const DiskRead> read) const {

@@ -13,6 +13,8 @@ namespace mosaic::dht {
 
 inline constexpr size_t kHolders = 4;
 inline constexpr size_t kVoters = 7;
+// With fewer, a range could not both outlive two deaths and outvote two old disks.
+inline constexpr size_t kLeastVoters = 5;
 // Fewer holders than this never acknowledge a write, and a range never has fewer voters by choice.
 inline constexpr size_t kMinCopies = 3;
 // A history that has grown to this many sets takes no more writes, and so no more sets, until three holders serve.
@@ -58,6 +60,8 @@ struct Assent {
   bool is_saved = true;
   // The proposer had heard from this run before the phase began.
   bool was_known = true;
+  // The run that left it its disk at a clean stop, with all the votes that it ever gave.
+  Incarnation heir_of = Incarnation::unknown;
 };
 
 struct Config {
@@ -127,8 +131,6 @@ struct Config {
 
   // Whether these votes settle a phase of Paxos, even if two restarted voters have forgotten everything.
   bool is_settled_by(std::span<const Assent> assents) const;
-  // Whether they would, if these runs were asked next.
-  bool is_quorum(std::span<const PeerInfo> answered) const;
   // Whether these disks together hold every acknowledged write. Each set needs one that has been intact and running
   // since it was listed, or else three, of which two may be old.
   bool is_recovered_by(std::span<const DiskRead> read) const;

@@ -4,7 +4,8 @@
  * A request and its reply are one step here. Delay and loss appear as the freedom to take that step late or never. */
 
 /* -DBROKEN=RULE leaves a rule out. */
-mtype = {NONE, RECOVERY_QUORUM, UNANIMITY, ONE_RESTARTED, RUNS_KNOWN_BEFORE, UNSAVED_ONLY_WITH_ALL, ENOUGH_SAVED};
+mtype = {NONE, RECOVERY_QUORUM, UNANIMITY, ONE_RESTARTED, RUNS_KNOWN_BEFORE, UNSAVED_ONLY_WITH_ALL, ENOUGH_SAVED,
+         ENOUGH_HEIRS, SILENT_ONCE_MARKED};
 #ifndef BROKEN
 #define BROKEN NONE
 #endif
@@ -23,6 +24,14 @@ mtype = {NONE, RECOVERY_QUORUM, UNANIMITY, ONE_RESTARTED, RUNS_KNOWN_BEFORE, UNS
 #ifndef UNSAVING
 #define UNSAVING 0
 #endif
+/* -DSTOPPING=N: the last N voters may stop cleanly. The mark that they leave is also on every later state of the disk. */
+#ifndef STOPPING
+#define STOPPING 0
+#endif
+/* -DONLY_STOPS=1: every old disk is from such a stop. Five voters, the fewest with whom heirs matter, need that. */
+#ifndef ONLY_STOPS
+#define ONLY_STOPS 0
+#endif
 #define BALLOTS 2
 #define EVERYBODY 255
 #define MAJORITY (VOTERS / 2 + 1)
@@ -33,6 +42,9 @@ mtype = {NONE, RECOVERY_QUORUM, UNANIMITY, ONE_RESTARTED, RUNS_KNOWN_BEFORE, UNS
 byte promised[VOTERS], accepted_ballot[VOTERS], accepted_value[VOTERS];
 byte saved_promised[VOTERS], saved_ballot[VOTERS], saved_value[VOTERS];
 bool restarted[VOTERS];
+/* Its disk has the mark of the run that the epoch names, which was left at this promise and acceptance. */
+bool heir[VOTERS];
+byte marked_promised[VOTERS], marked_ballot[VOTERS], marked_value[VOTERS];
 /* For each proposer, the voters whose runs began after its phase did. */
 byte unknown[BALLOTS + 1];
 /* For each proposer, the voters that have answered in this phase. */
@@ -52,6 +64,7 @@ inline count_vote() {
   :: save();
      votes++;
      unrestarted_votes = unrestarted_votes + !restarted[voter];
+     heirs_votes = heirs_votes + (restarted[voter] && heir[voter]);
      known_votes = known_votes + is_known
   :: voter < UNSAVING -> unsaved_votes = unsaved_votes + is_known
   fi;
@@ -64,15 +77,17 @@ inline count_vote() {
                             unrestarted_votes >= MAJORITY - (BROKEN == ONE_RESTARTED -> 2 : 1))
 #define WITH_UNSAVED (known_votes + unsaved_votes >= VOTERS - (BROKEN == UNSAVED_ONLY_WITH_ALL) && \
                       known_votes > FORGETFUL + VOTERS - RECOVERY - (BROKEN == ENOUGH_SAVED))
-#define QUORUM (BY_MAJORITY || votes >= RECOVERY || WITH_ONE_RESTARTED || WITH_UNSAVED)
+#define WITH_HEIRS (2 * (unrestarted_votes + heirs_votes) > VOTERS + (BROKEN == ENOUGH_HEIRS -> 0 : FORGETFUL) && \
+                    unrestarted_votes > 0)
+#define QUORUM (BY_MAJORITY || votes >= RECOVERY || WITH_ONE_RESTARTED || WITH_UNSAVED || WITH_HEIRS)
 
 inline begin_phase() {
-  votes = 0; unrestarted_votes = 0; known_votes = 0; unsaved_votes = 0; highest = 0;
+  votes = 0; unrestarted_votes = 0; heirs_votes = 0; known_votes = 0; unsaved_votes = 0; highest = 0;
   asked[ballot] = 0; unknown[ballot] = 0
 }
 
 proctype proposer(byte ballot) {
-  byte voter, votes, unrestarted_votes, known_votes, unsaved_votes, highest;
+  byte voter, votes, unrestarted_votes, heirs_votes, known_votes, unsaved_votes, highest;
   byte value = ballot;
   bool accepting, is_known;
   d_step { begin_phase() }
@@ -106,7 +121,9 @@ end:
 
 inline restart() {
   restarted[voter] = true;
-  for (ballot : 1 .. BALLOTS) { unknown[ballot] = unknown[ballot] | (1 << voter) & ~asked[ballot] };
+  for (ballot : 1 .. (VOTERS % 2 == 0 || UNSAVING > 0 -> BALLOTS : 0)) {
+    unknown[ballot] = unknown[ballot] | (1 << voter) & ~asked[ballot]
+  };
   ballot = 0;
   promised[voter] = saved_promised[voter];
   accepted_ballot[voter] = saved_ballot[voter];
@@ -124,9 +141,28 @@ end:
        if
        :: true
        :: promised[voter] != saved_promised[voter] || accepted_ballot[voter] != saved_ballot[voter] -> restart()
-       :: forgotten < FORGETFUL && saved_promised[voter] > 0 ->
+       :: voter >= VOTERS - STOPPING && !restarted[voter] && !heir[voter] ->
+          save();
+          heir[voter] = true;
+          marked_promised[voter] = promised[voter];
+          marked_ballot[voter] = accepted_ballot[voter];
+          marked_value[voter] = accepted_value[voter];
+          if
+          :: BROKEN == SILENT_ONCE_MARKED
+          :: else -> restart()
+          fi
+       :: forgotten < FORGETFUL && heir[voter] && saved_promised[voter] > 0 ->
           restart();
           forgotten++;
+          promised[voter] = marked_promised[voter];
+          accepted_ballot[voter] = marked_ballot[voter];
+          accepted_value[voter] = marked_value[voter];
+          save()
+       :: forgotten < FORGETFUL && saved_promised[voter] > 0 && !ONLY_STOPS ->
+          restart();
+          forgotten++;
+          heir[voter] = false;
+          marked_promised[voter] = 0; marked_ballot[voter] = 0; marked_value[voter] = 0;
           /* Any earlier promise, and the last acceptance only if that was no later. */
           do
           :: promised[voter] > 0 -> promised[voter]--

@@ -33,7 +33,7 @@ Task<wire::Vote> Acceptor::vote(wire::Proposal proposal) {
       replicas_.answer_mismatch(current.range, current.epoch, *vote.mutable_newer());
       co_return vote;
     }
-    if (replicas_.lineage().is_invited()) {
+    if (replicas_.lineage().is_invited() || replicas_.is_closed()) {
       co_return vote;
     }
     if (ballot < replica->promised()) {
@@ -58,6 +58,7 @@ Task<wire::Vote> Acceptor::vote(wire::Proposal proposal) {
     replica->consent();
   }
   replica->vote(proposal, vote);
+  vote.set_closed_by(replica->place() ? 0 : context_.store.closed_by());
   replicas_.save(*replica);
   const Time began = context_.now();
   const Time contested_until = replica->contested_until();

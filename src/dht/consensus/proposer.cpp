@@ -17,8 +17,8 @@ bool has_quorum(const Config& config, const std::vector<wire::Vote>& votes, cons
   std::vector<Assent> assents;
   for (const wire::Vote& vote : votes | std::views::filter(is_assent)) {
     const PeerInfo voter = from_wire(vote.voter());
-    assents.push_back(
-        {voter, vote.granted(), std::ranges::count(known, voter.incarnation, &PeerInfo::incarnation) > 0});
+    assents.push_back({voter, vote.granted(), std::ranges::count(known, voter.incarnation, &PeerInfo::incarnation) > 0,
+                       Incarnation{vote.closed_by()}});
   }
   return config.is_settled_by(assents);
 }

@@ -54,8 +54,9 @@ class Replicas : public ReplicaView {
   // See Dht::drop_overruled.
   Task<bool> drop_overruled(Range range);
 
-  // Stores and answers nothing from now on, and lets the next run vouch for this one's copies.
+  // Stores, answers and votes for nothing from now on, and lets the next run vouch for this one's copies and votes.
   Task<> close_store();
+  bool is_closed() const { return is_closed_; }
 
   // Call it about once a second.
   void tick();

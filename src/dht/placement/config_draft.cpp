@@ -9,9 +9,6 @@
 namespace mosaic::dht {
 namespace {
 
-// With fewer, a restart of all could not outvote two old disks, so only a long silence takes a range below this.
-constexpr size_t kLeastVotersInHaste = 5;
-
 // The candidate with the lowest rank, of those that have one.
 template <typename Rank>
 const Candidate* lowest(std::span<const Candidate> candidates, Rank rank) {
@@ -24,6 +21,12 @@ const Candidate* lowest(std::span<const Candidate> candidates, Rank rank) {
     }
   }
   return best;
+}
+
+bool outlast_any_region(const std::vector<PeerInfo>& voters) {
+  return std::ranges::all_of(voters, [&](const PeerInfo& one) {
+    return 2 * std::ranges::count(voters, one.region, &PeerInfo::region) < std::ssize(voters);
+  });
 }
 
 }  // namespace
@@ -39,8 +42,12 @@ std::vector<PeerInfo> ConfigDraft::peers_if(Test test) const {
   return peers;
 }
 
-ConfigDraft::ConfigDraft(const Config& current, Spread network)
-    : current_(current), network_(network), epoch_(current.epoch + 1), extra_holders_(current.extra_holders) {
+ConfigDraft::ConfigDraft(const Config& current, Spread network, size_t peers)
+    : current_(current),
+      network_(network),
+      peers_(peers),
+      epoch_(current.epoch + 1),
+      extra_holders_(current.extra_holders) {
   for (const Member& member : current.members) {
     slots_.push_back({member, member.suspended && !member.votes ? std::optional(Absence::brief) : std::nullopt});
   }
@@ -118,7 +125,9 @@ void ConfigDraft::take_back_for_newcomer(size_t member) {
 }
 
 void ConfigDraft::take_back_if_needed(size_t member) {
-  if (staying_holders() < kMinCopies || (is_confined() && holders_on(slots_[member].peer.machine) == 0)) {
+  const PeerInfo& peer = slots_[member].peer;
+  if (staying_holders() < kMinCopies || (is_confined() && holders_on(peer.machine) == 0) ||
+      (is_in_one_region() && holders_in(peer.region) == 0)) {
     take_back(member);
   }
 }
@@ -223,6 +232,10 @@ bool ConfigDraft::are_confined(const std::vector<PeerInfo>& holders) const {
   return (current_.needs_two_machines() || network_.machines >= kMachinesToSpareOne) && Spread(holders).machines == 1;
 }
 
+bool ConfigDraft::is_in_one_region() const {
+  return network_.regions >= kRegionsToSpareOne && Spread(staying()).regions == 1;
+}
+
 bool ConfigDraft::is_last_elsewhere(size_t member) const {
   const Slot& one = slots_[member];
   const std::vector<PeerInfo> others =
@@ -276,13 +289,14 @@ bool ConfigDraft::lacks_steady_witnesses() const {
 }
 
 bool ConfigDraft::lacks_members() const {
-  return lacks_holders() || lacks_steady_witnesses() || present_count() < kVoters || has_crowded_machine() ||
-         leans_on_a_region() || is_confined() ||
+  return lacks_holders() || lacks_steady_witnesses() || present_count() < std::min(kVoters, peers_) ||
+         has_crowded_machine() || leans_on_a_region() || is_confined() || is_in_one_region() ||
          (staying_holders() >= wanted_holders() && Spread(staying()).falls_short_of(network_));
 }
 
 const Candidate* ConfigDraft::best_holder(std::span<const Candidate> candidates) const {
-  using Rank = std::tuple<bool, bool, size_t, bool, size_t, double, size_t>;
+  using Rank = std::tuple<bool, bool, bool, size_t, bool, size_t, double, size_t>;
+  const bool must_be_elsewhere = staying_holders() + 1 >= kMinCopies && is_in_one_region();
   const size_t steady = Spread(staying()).steady;
   const bool must_stay_up = steady < kSteadyHolders && staying_holders() + kSteadyHolders >= wanted_holders() + steady;
   return lowest(candidates, [&, confined = is_confined()](const Candidate& candidate) -> std::optional<Rank> {
@@ -293,8 +307,9 @@ const Candidate* ConfigDraft::best_holder(std::span<const Candidate> candidates)
       return std::nullopt;
     }
     const size_t on_machine = holders_on(peer.machine);
-    return Rank(confined && on_machine > 0, candidate.slow, on_machine, must_stay_up && peer.is_part_time,
-                holders_in(peer.region), candidate.load, present_on(peer.machine, peer.id));
+    const size_t in_region = holders_in(peer.region);
+    return Rank(confined && on_machine > 0, must_be_elsewhere && in_region > 0, candidate.slow, on_machine,
+                must_stay_up && peer.is_part_time, in_region, candidate.load, present_on(peer.machine, peer.id));
   });
 }
 
@@ -343,7 +358,8 @@ bool ConfigDraft::is_widened_by(const PeerInfo& peer) const {
 void ConfigDraft::spread_out(std::span<const Candidate> candidates) {
   const Candidate* better = best_holder(candidates);
   if (better != nullptr &&
-      (is_confined() || (!better->slow && !any_filling() && staying_holders() == wanted_holders())) &&
+      (is_confined() || (is_in_one_region() && staying_holders() < wanted_holders()) ||
+       (!better->slow && !any_filling() && staying_holders() == wanted_holders())) &&
       is_widened_by(better->peer)) {
     add_holder(better->peer);
     retire_surplus();
@@ -385,7 +401,7 @@ void ConfigDraft::recruit_second_machine(std::vector<Candidate> candidates) {
 size_t ConfigDraft::least_voters(Absence absence) const {
   // Three that must all agree would not outlive a death, whereas the silent ones may only be cut off.
   const bool may_be_needed = absence == Absence::lasting && present_count() <= kMinCopies;
-  return absence == Absence::brief || may_be_needed ? kLeastVotersInHaste : kMinCopies;
+  return absence == Absence::brief || may_be_needed ? kLeastVoters : kMinCopies;
 }
 
 std::vector<bool> ConfigDraft::choose_voters() const {
@@ -396,6 +412,48 @@ std::vector<bool> ConfigDraft::choose_voters() const {
     std::transform(slots_.begin(), slots_.end(), votes.begin(), std::mem_fn(&Slot::answers));
     return votes;
   }
+  votes = deal_votes();
+  // Among fewer peers there may be none to recruit, and then fewer voters outlive more deaths.
+  if (network_.regions >= kRegionsToSpareOne && peers_ >= 2 * kVoters) {
+    keep_regions_even(votes);
+  }
+  // One machine fails far more often than three at once.
+  keep_quorum(votes);
+  return votes;
+}
+
+std::vector<PeerInfo> ConfigDraft::voters_of(const std::vector<bool>& votes) const {
+  return peers_if([&](const Slot& slot) { return votes[&slot - slots_.data()]; });
+}
+
+void ConfigDraft::keep_regions_even(std::vector<bool>& votes) const {
+  std::vector<bool> evened = votes;
+  for (size_t member = 0; member < slots_.size() && !outlast_any_region(voters_of(evened)); ++member) {
+    const std::vector<PeerInfo> voters = voters_of(evened);
+    const auto votes_beside = [&](const Slot& slot) -> size_t {
+      return std::ranges::count(voters, slot.peer.region, &PeerInfo::region);
+    };
+    const Slot& absent = slots_[member];
+    if (evened[member] || !absent.votes || !absent.absence || absent.absence > Absence::lasting ||
+        votes_beside(absent) >= kMostVotesInARegion) {
+      continue;
+    }
+    evened[member] = true;
+    if (voters.size() == kVoters) {
+      const auto dispensability = [&](const Slot& slot) {
+        return std::tuple(evened[&slot - slots_.data()] && !slot.absence, votes_beside(slot), !slot.holds(),
+                          &slot - slots_.data());
+      };
+      evened[std::ranges::max_element(slots_, {}, dispensability) - slots_.begin()] = false;
+    }
+  }
+  if (outlast_any_region(voters_of(evened))) {
+    votes = std::move(evened);
+  }
+}
+
+std::vector<bool> ConfigDraft::deal_votes() const {
+  std::vector<bool> votes(slots_.size());
   std::vector<PeerInfo> voters;
   size_t voting_holders = 0;
   for (size_t chosen = 0; chosen < std::min(kVoters, slots_.size()); ++chosen) {
@@ -423,7 +481,6 @@ std::vector<bool> ConfigDraft::choose_voters() const {
     voters.push_back(slots_[best].peer);
     voting_holders += slots_[best].stays_as_holder() ? 1 : 0;
   }
-  keep_quorum(votes);
   return votes;
 }
 

@@ -35,8 +35,8 @@ class ConfigDraft {
     for_good,
   };
 
-  // `network` is that of all the live peers.
-  explicit ConfigDraft(const Config& current, Spread network = {});
+  // `network` is that of all the live peers. See Situation::peers.
+  explicit ConfigDraft(const Config& current, Spread network = {}, size_t peers = kVoters);
   // The first configuration of a range, in which every holder serves because there is nothing to fill.
   static Config found(Range range, std::span<const Candidate> candidates);
 
@@ -79,6 +79,8 @@ class ConfigDraft {
 
   // Whether `recruit` could improve the draft.
   bool lacks_members() const;
+  // Whether one region of three or more would have the majority, whichever of the members that stay were to vote.
+  bool leans_on_a_region() const;
   bool has_surplus() const { return staying_holders() > wanted_holders(); }
   // Adds holders and witnesses, on different machines and in different regions as far as the candidates allow. One
   // holder may retire for a candidate that improves their Spread.
@@ -92,7 +94,10 @@ class ConfigDraft {
   size_t holder_count() const;
   // Whether the holders that stay are all on one machine, in a network that must be able to lose it.
   bool is_confined() const { return are_confined(staying()); }
-  // Whether the holders would be so without this one, and are not with it. No filling one makes up for a serving one.
+  // The same for regions, of which a network must have three.
+  bool is_in_one_region() const;
+  // Whether the holders would be confined without this one, and are not with it. No filling one makes up for a serving
+  // one.
   bool is_last_elsewhere(size_t member) const;
   // Whether it has a serving holder, and enough holders on enough machines to save a write.
   bool is_writable() const;
@@ -131,8 +136,6 @@ class ConfigDraft {
   size_t holders_in(uint32_t region) const;
   size_t present_count() const;
   bool has_crowded_machine() const;
-  // Whether one region of three or more would have the majority, whichever of the members that stay were to vote.
-  bool leans_on_a_region() const;
   // Whether a part-time witness would have a vote, or part-time holders the majority.
   bool lacks_steady_witnesses() const;
   const Candidate* best_holder(std::span<const Candidate> candidates) const;
@@ -149,8 +152,12 @@ class ConfigDraft {
   size_t least_voters(Absence absence) const;
   // Whether the range is of a network of three, in which only one disk may be old.
   bool is_of_three() const { return current_.voter_count() == kMinCopies && !current_.unanimous; }
-  // Neither the part-time peers nor a region get the majority while another member could vote instead.
   std::vector<bool> choose_voters() const;
+  // Neither the part-time peers nor a region get the majority while another member could vote instead.
+  std::vector<bool> deal_votes() const;
+  std::vector<PeerInfo> voters_of(const std::vector<bool>& votes) const;
+  // Silent members keep their votes for now, if the range would otherwise come to depend on one region.
+  void keep_regions_even(std::vector<bool>& votes) const;
   // Gives votes to members that answer, even to leaving ones, until those could decide the epoch after the next.
   void keep_quorum(std::vector<bool>& votes) const;
   bool must_be_unanimous(const std::vector<bool>& votes) const;
@@ -158,6 +165,7 @@ class ConfigDraft {
 
   Config current_;
   Spread network_;
+  size_t peers_;
   Epoch epoch_;
   std::vector<Slot> slots_;
   size_t extra_holders_;

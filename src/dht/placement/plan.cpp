@@ -251,7 +251,7 @@ void Plan::staff(const Situation& situation, const std::vector<Candidate>& candi
     ConfigDraft without = draft_;
     suspend(without, member, situation);
     without.recruit(without.is_confined() ? no_worse_than(member, config, candidates) : candidates);
-    if (without.is_writable()) {
+    if (without.is_writable() && (!without.is_in_one_region() || draft_.is_in_one_region())) {
       draft_ = std::move(without);
     }
   }

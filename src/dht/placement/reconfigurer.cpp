@@ -58,6 +58,7 @@ Situation Reconfigurer::situation(const Replica& replica, const Evidence& eviden
                  .verdict = replica.verdict(evidence),
                  .now = evidence.now,
                  .network = {peers.machine_count(), peers.region_count()},
+                 .peers = peers.rows().size(),
                  .has_mass_outage = peers.has_mass_outage(),
                  .is_leaving = context_.leaving,
                  .network_seconds = context_.network_clock.seconds()};
@@ -125,8 +126,10 @@ void Reconfigurer::review() {
 void Reconfigurer::seek_silent_witnesses(const Situation& seen) {
   const Config& config = seen.config();
   for (size_t place = config.holder_count(); place < config.members.size() && seen.replica.leads(); ++place) {
-    if (seen.verdict.members[place].unreached > kHeartbeatInterval + seen.verdict.slack &&
-        !context_.directory.is_gone(config.members[place].peer.id)) {
+    // One that says that it is slow is often silent for a while, so it is sought only as its vote is at stake.
+    const bool is_slow = context_.directory.is_out(config.members[place].peer.id);
+    const Duration wait = kHeartbeatInterval + (is_slow ? seen.silence_to_unseat() - kUnseatAfter : seen.verdict.slack);
+    if (seen.verdict.members[place].unreached > wait && !context_.directory.is_gone(config.members[place].peer.id)) {
       probes_.seek(config.members[place].peer, config);
     }
   }
@@ -166,8 +169,8 @@ Task<> Reconfigurer::look_for_holders(Config config) {
     only_holders_lack &=
         member.holds() ? !survey.replies[place] : survey.replies[place] || context_.directory.is_gone(member.peer.id);
   }
-  const bool is_stranded = !only_holders_lack && replicas_.at(config) != nullptr &&
-                           !config.is_quorum(survey.answered()) && co_await loads_.reaches_most_peers();
+  const bool is_stranded = !only_holders_lack && replicas_.at(config) != nullptr && !survey.is_quorum(config) &&
+                           co_await loads_.reaches_most_peers();
   if (is_stranded) {
     context_.reaches_most_until = context_.now() + (kOrphanedAfter * 3 / 2);
   }
@@ -230,7 +233,7 @@ Task<std::optional<wire::Successors>> Reconfigurer::plan(Config config, Wish wis
   const Survey survey = heard.without_hesitant();
   efforts_[{config.range, config.epoch}].surveyed = survey.answered();
   Replica* replica = replicas_.at(config);
-  if (replica == nullptr || !config.is_quorum(survey.answered())) {
+  if (replica == nullptr || !survey.is_quorum(config)) {
     co_return std::nullopt;
   }
   Plan plan(situation(*replica, context_.evidence()), heard, wish);

@@ -82,7 +82,7 @@ Time Situation::due_as_first_holder(const Tries& tries) const {
   }
   // Half of the machines may be missing or late, and then no survey would find better places for the votes.
   const bool can_wait = is_in_trouble() && config().voter_count() == kVoters && next.staying_holders() >= kMinCopies &&
-                        config().any_suspended();
+                        config().any_suspended() && !next.leans_on_a_region() && !next.is_in_one_region();
   return (next.lacks_members() && !can_wait) || next.has_surplus() ? tries.next_routine : Time::max();
 }
 
@@ -125,7 +125,7 @@ bool Situation::may_return(size_t member) const {
 }
 
 ConfigDraft Situation::draft() const {
-  ConfigDraft next(config(), network);
+  ConfigDraft next(config(), network, peers);
   for (const size_t member : places(replica.leads() ? config().members.size() : 0)) {
     const Time out_since = replica.known_since(member);
     const Time caught_up_at = std::clamp(verdict.members[member].kept_up_at, out_since, out_since + kLatestReprieve);

@@ -21,6 +21,8 @@ struct Situation {
   Time now;
   // Of all the live peers.
   Spread network;
+  // Those that have lately gone included.
+  size_t peers = kVoters;
   bool has_mass_outage = false;
   bool is_leaving = false;
   // For how long this peer's disk has saved nothing.

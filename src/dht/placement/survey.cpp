@@ -23,6 +23,16 @@ std::vector<PeerInfo> Survey::answered() const {
   return peers;
 }
 
+bool Survey::is_quorum(const Config& config) const {
+  std::vector<Assent> assents;
+  for (const std::optional<wire::SurveyReply>& reply : replies) {
+    if (reply) {
+      assents.push_back({.voter = from_wire(reply->peer()), .heir_of = Incarnation{reply->closed_by()}});
+    }
+  }
+  return config.is_settled_by(assents);
+}
+
 Survey Survey::without_hesitant() const {
   Survey firm = *this;
   for (std::optional<wire::SurveyReply>& reply : firm.replies) {
@@ -71,6 +81,7 @@ wire::SurveyReply Surveyor::answer(const Config& config) {
     return reply;
   }
   reply.set_hesitates(!replica->place() && (seeks_later_epoch(config) || context_.now() < joins_from(*replica)));
+  reply.set_closed_by(replica->place() ? 0 : context_.store.closed_by());
   reply.set_intact(replica->intact());
   reply.set_copy_left_by(static_cast<uint64_t>(replica->copy_left_by()));
   const RangeVerdict verdict = replica->verdict(context_.evidence());
@@ -164,7 +175,7 @@ Task<Survey> Surveyor::survey(Config config, std::optional<Duration> grace) {
       awaited[*member] = false;
     }
     return so_far.back().has_newer() ||
-           (std::ranges::none_of(awaited, std::identity()) && config.is_quorum(survey.without_hesitant().answered()));
+           (std::ranges::none_of(awaited, std::identity()) && survey.without_hesitant().is_quorum(config));
   };
   const std::vector<wire::SurveyReply> replies = co_await gather<wire::SurveyReply>(
       context_, replicas_.contacts(config), method::kSurvey, to_wire(config).SerializeAsString(),

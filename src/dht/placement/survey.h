@@ -14,6 +14,8 @@ struct Survey {
   std::vector<std::optional<wire::SurveyReply>> replies;
 
   std::vector<PeerInfo> answered() const;
+  // Whether their votes would settle a phase of Paxos.
+  bool is_quorum(const Config& config) const;
   // As if those that hesitate had not answered.
   Survey without_hesitant() const;
   // Whether a majority of the voters has stopped hearing the holder, so that one deaf voter evicts nobody.

@@ -205,7 +205,7 @@ Task<bool> ForcedRecovery::is_stuck(Muster::Known range, const std::vector<PeerI
     }
   }
   const bool has_data = is_served || config.is_recovered_by(disks);
-  co_return replicas_.at(config) != nullptr && !(config.is_quorum(survey.answered()) && has_data);
+  co_return replicas_.at(config) != nullptr && !(survey.is_quorum(config) && has_data);
 }
 
 void ForcedRecovery::rebuild(const Config& config, const Muster::Findings& findings) {
@@ -345,7 +345,7 @@ Task<bool> ForcedRecovery::has_quorum(Config config) {
     co_return false;
   }
   const Survey survey = co_await surveyor_.survey(config, std::nullopt);
-  co_return config.is_quorum(survey.answered());
+  co_return survey.is_quorum(config);
 }
 
 // While none of its ranges can work, waiting costs nothing, and keeps this disk for a recovery that is merely late.

@@ -74,7 +74,7 @@ Task<> Rescue::look_after(Config config) {
       holders.push_back(from_wire(reply->peer()));
     }
   }
-  if (config.is_quorum(survey.answered()) || holders.empty() || holders.front() != context_.self) {
+  if (survey.is_quorum(config) || holders.empty() || holders.front() != context_.self) {
     co_return;
   }
   std::vector<PeerInfo>& helpers = helpers_[{config.range, config.epoch}];

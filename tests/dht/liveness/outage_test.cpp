@@ -155,6 +155,21 @@ TEST(CleanStop, AFolderThatWasCopiedAfterItAndIsPutBackLaterIsNotTrusted) {
   EXPECT_EQ(network.get(asker, kKey), std::nullopt);
 }
 
+TEST(CleanStop, TwoHoldersMayRestartAsTheOtherTwoDie) {
+  TestNetwork network(12);
+  const std::vector<TestPeer*> holders = network.holders(kKey);
+  TestPeer& asker = network.stranger_to(kKey);
+  ASSERT_TRUE(network.put(asker, kKey, "before"));
+  holders[0]->kill();
+  holders[1]->kill();
+  stop_cleanly(network, *holders[2]);
+  stop_cleanly(network, *holders[3]);
+  holders[2]->start();
+  holders[3]->start();
+  EXPECT_EQ(network.get(asker, kKey, 20s), "before");
+  EXPECT_TRUE(network.put(asker, kKey, "after"));
+}
+
 TEST(CleanStop, ThePeerThenStoresAndAnswersNothing) {
   TestNetwork network(7);
   TestPeer& holder = *network.holders(kKey).back();

@@ -163,7 +163,7 @@ std::string text_of(const Config& config) {
 
 std::string plan_for(const Situation& situation, const Row& row) {
   const Survey survey = survey_of(situation.config(), row);
-  if (!situation.config().is_quorum(survey.answered())) {
+  if (!survey.is_quorum(situation.config())) {
     return "";
   }
   Plan plan(situation, survey, {});

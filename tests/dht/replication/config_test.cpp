@@ -34,25 +34,44 @@ using Peers = std::vector<PeerInfo>;
 using Assents = std::vector<Assent>;
 using Disks = std::vector<DiskRead>;
 
+bool is_quorum(const Config& config, const Peers& voters) {
+  Assents assents;
+  std::ranges::transform(voters, std::back_inserter(assents), [](const PeerInfo& voter) { return Assent{voter}; });
+  return config.is_settled_by(assents);
+}
+
 TEST(Quorum, NeedsAMajorityOfUnrestartedVoters) {
-  EXPECT_TRUE(founded(7).is_quorum(Peers{peer(1), peer(2), peer(6), peer(7)}));
-  EXPECT_FALSE(founded(7).is_quorum(Peers{peer(1), peer(2), peer(3), restarted(4), restarted(5)}));
-  EXPECT_FALSE(founded(7).is_quorum(Peers{peer(1), peer(1), peer(2), peer(3), peer(8)}));
+  EXPECT_TRUE(is_quorum(founded(7), {peer(1), peer(2), peer(6), peer(7)}));
+  EXPECT_FALSE(is_quorum(founded(7), {peer(1), peer(2), peer(3), restarted(4), restarted(5)}));
+  EXPECT_FALSE(is_quorum(founded(7), {peer(1), peer(1), peer(2), peer(3), peer(8)}));
 }
 
 TEST(Quorum, OrTwoMoreOfAnyKind) {
-  EXPECT_TRUE(founded(7).is_quorum(Peers{restarted(1), restarted(2), restarted(3), restarted(4), wiped(5), wiped(6)}));
-  EXPECT_TRUE(founded(3).is_quorum(Peers{restarted(1), restarted(2), wiped(3)}));
-  EXPECT_FALSE(founded(5).is_quorum(Peers{restarted(1), restarted(2), restarted(3), restarted(4)}));
+  EXPECT_TRUE(is_quorum(founded(7), {restarted(1), restarted(2), restarted(3), restarted(4), wiped(5), wiped(6)}));
+  EXPECT_TRUE(is_quorum(founded(3), {restarted(1), restarted(2), wiped(3)}));
+  EXPECT_FALSE(is_quorum(founded(5), {restarted(1), restarted(2), restarted(3), restarted(4)}));
 }
 
 TEST(Quorum, OfAnEvenNumberMayHaveOneRestartedVoterThatWasKnown) {
-  EXPECT_TRUE(founded(4).is_quorum(Peers{peer(1), peer(2), restarted(3)}));
-  EXPECT_TRUE(founded(6).is_quorum(Peers{peer(1), peer(2), peer(3), restarted(4)}));
-  EXPECT_FALSE(founded(4).is_quorum(Peers{peer(1), restarted(2), restarted(3)}));
-  EXPECT_FALSE(founded(4).is_quorum(Peers{peer(1), peer(2), wiped(3)}));
-  EXPECT_FALSE(founded(5).is_quorum(Peers{peer(1), peer(2), restarted(3)}));
+  EXPECT_TRUE(is_quorum(founded(4), {peer(1), peer(2), restarted(3)}));
+  EXPECT_TRUE(is_quorum(founded(6), {peer(1), peer(2), peer(3), restarted(4)}));
+  EXPECT_FALSE(is_quorum(founded(4), {peer(1), restarted(2), restarted(3)}));
+  EXPECT_FALSE(is_quorum(founded(4), {peer(1), peer(2), wiped(3)}));
+  EXPECT_FALSE(is_quorum(founded(5), {peer(1), peer(2), restarted(3)}));
   EXPECT_FALSE(founded(4).is_settled_by(Assents{{peer(1)}, {peer(2)}, {.voter = restarted(3), .was_known = false}}));
+}
+
+TEST(Quorum, OfOneMoreThanAMajorityMayHaveHeirsOfTheNamedRuns) {
+  const auto heir = [](uint32_t number) { return Assent{.voter = restarted(number), .heir_of = Incarnation{number}}; };
+  EXPECT_TRUE(founded(7).is_settled_by(Assents{{peer(1)}, heir(2), heir(3), heir(4), heir(5)}));
+  EXPECT_TRUE(founded(5).is_settled_by(Assents{{peer(1)}, {peer(2)}, heir(3), heir(4)}));
+  EXPECT_FALSE(founded(7).is_settled_by(Assents{{peer(1)}, {peer(2)}, {peer(3)}, heir(4)}));
+  EXPECT_FALSE(founded(6).is_settled_by(Assents{{peer(1)}, {peer(2)}, heir(3), heir(4)}));
+  EXPECT_FALSE(founded(7).is_settled_by(Assents{heir(1), heir(2), heir(3), heir(4), heir(5)}));
+  const Assent of_another_run{.voter = restarted(4), .heir_of = Incarnation{77}};
+  EXPECT_FALSE(founded(5).is_settled_by(Assents{{peer(1)}, {peer(2)}, heir(3), of_another_run}));
+  const Assent unsaved{.voter = restarted(4), .is_saved = false, .heir_of = Incarnation{4}};
+  EXPECT_FALSE(founded(5).is_settled_by(Assents{{peer(1)}, {peer(2)}, heir(3), unsaved}));
 }
 
 TEST(Quorum, HasUnsavedVotesOnlyIfAllVoteAndThreeSave) {
@@ -67,8 +86,8 @@ TEST(Quorum, HasUnsavedVotesOnlyIfAllVoteAndThreeSave) {
 }
 
 TEST(Quorum, StrangersAtOldAddressesCannotMakeOne) {
-  EXPECT_FALSE(founded(7).is_quorum(Peers{restarted(1), restarted(2), restarted(3), wiped(4), wiped(5), wiped(6)}));
-  EXPECT_FALSE(founded(3).is_quorum(Peers{restarted(1), wiped(2), wiped(3)}));
+  EXPECT_FALSE(is_quorum(founded(7), {restarted(1), restarted(2), restarted(3), wiped(4), wiped(5), wiped(6)}));
+  EXPECT_FALSE(is_quorum(founded(3), {restarted(1), wiped(2), wiped(3)}));
 }
 
 TEST(Quorum, OfThreeThatAreLeftAfterASilenceIsAllOfThem) {
@@ -78,10 +97,10 @@ TEST(Quorum, OfThreeThatAreLeftAfterASilenceIsAllOfThem) {
     return from_wire(to_wire(*draft.finish()));
   };
   EXPECT_EQ(without_fourth(Absence::lasting).voter_count(), 4);
-  EXPECT_TRUE(without_fourth(Absence::leaving).is_quorum(Peers{peer(1), peer(2)}));
+  EXPECT_TRUE(is_quorum(without_fourth(Absence::leaving), {peer(1), peer(2)}));
   const Config three = without_fourth(Absence::for_good);
-  EXPECT_FALSE(three.is_quorum(Peers{peer(1), peer(2)}));
-  EXPECT_TRUE(three.is_quorum(Peers{restarted(1), restarted(2), wiped(3)}));
+  EXPECT_FALSE(is_quorum(three, {peer(1), peer(2)}));
+  EXPECT_TRUE(is_quorum(three, {restarted(1), restarted(2), wiped(3)}));
 
   ConfigDraft next(three);
   next.readmit(0, restarted(1));

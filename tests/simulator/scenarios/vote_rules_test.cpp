@@ -71,6 +71,15 @@ TEST_F(VoteRules, AFormerMemberAsksTheHoldersOfALaterRouteBeforeItCounts) {
   EXPECT_FALSE(hesitates());
 }
 
+TEST_F(VoteRules, ARunThatHasClosedItsStoreGivesNoVote) {
+  const Config current = config(1, kVoters - 1);
+  announce(current);
+  ASSERT_TRUE(propose(proposal(current, 10)).granted());
+  world.run(node->dht().stop());
+  const wire::Vote vote = propose(proposal(current, 20));
+  EXPECT_FALSE(vote.granted() || vote.unsaved());
+}
+
 TEST_F(VoteRules, VoteSurvivesAPowerCutRightAfterItIsSent) {
   const Config current = config(1, kVoters - 1);
   announce(current);
