@@ -2,6 +2,7 @@
 
 **Problem.** A trial with 132 real gallery photographs called 76% of them `copy` and 19% only `similar`, though our drawn walls gave 99.7%.
 That set was held back, and **this change has not been measured on it**. The aim was 92%, with no more false copies on forms, stands and scenes.
+Our first attempt, which most of this page describes, raised false copies. [The last section](#bringing-false-copies-back-down) has today's rules and figures.
 
 ## Data
 
@@ -33,7 +34,7 @@ near misses, with one weighted sum for each kind of rival. Figures are the tunin
 | after straightening | 54 | 51 | 52 | 36 | 26 |
 | not straightened, and hung shots count little | 54 | 54 | 56 | 35 | 105 |
 | straightened, and hung shots count little | 59 | 56 | 57 | 36 | 109 |
-| **as shipped: between the two straightened ones** | **58** | **54** | **56** | **36** | **64** |
+| **chosen: between the two straightened ones** | **58** | **54** | **56** | **36** | **64** |
 
 We had guessed that the wall around a work would be the telling sign. It made the search from a scan worse, and the fit did better without it.
 Straightening fits a smooth bend to the inliers' misses, moves the query's keypoints, and pairs them up again, twice. Depth has edges, which no smooth bend explains.
@@ -108,3 +109,58 @@ A red thing is blue on the film even through the mask, which the first rule over
 | half the width, cropped | 11 | 84 |
 | colour negative | 0 | 91 |
 | views of an ordinary search | 1.26 | 1.31 |
+
+## Bringing false copies back down
+
+**Problem.** We had accepted more false copies of hung and squeezed shots because such rivals seemed rare. But a false `copy` is a wrong answer, and a missed one is still shown as `similar`.
+
+All sets were made again, with each shot hung and squeezed four times and compared in both directions. That showed the rise to be larger than we knew: 733 → 1,460 on 18 scenes.
+The gallery came out with 108 sightings and other cuts, of which the first attempt calls 95 a copy, or 88%. So its 95% had been partly luck.
+
+| each row adds to the one above; 18 scenes | false, of 54,704 hung shots | false, of 54,704 squeezed | gallery, of 108 | squeezed photographs, of 430 |
+| --- | --- | --- | --- | --- |
+| release 96fc6b6 | 465 | 268 | 68 | 188 |
+| first attempt | 631 | 829 | 95 | 397 |
+| a stretch adds doubt in the first verdict, and excuses less in the second | 447 | 392 | 94 | 319 |
+| a miss is measured in the picture that shows it longer | 432 | 323 | 93 | 307 |
+| the sum for another shot is fitted again, with a margin of 1 | 372 | 321 | 92 | 337 |
+| **a squeezed picture must lie within the other; margin 1.2** | **359** | **160** | **91** | **319** |
+
+- **Margins alone failed.** The third row was tuned on 8 scenes, where squeezed shots fell to 82 against the release's 127. On the other 10 they were 310 against 141, most of them from one hand-held video.
+  Those 10 then joined the tuning, and we collected 15 more for the check.
+- **A drawn test found a plain mistake.** A squeezed shot was a copy in one direction only. Misses were measured in the stored picture, and at half its width that hides half the parallax of a step to the side.
+- **The refit** chose two signs that the first had passed over: misses along one line, and how poor the best matches are. It had eight times the hung rivals. A gallery photograph weighed 6, a hung or
+  squeezed shot 0.5, and its rival 0.25. Only works with even numbers were fitted, but we saw the others' counts while choosing margins.
+- **Overhang.** Whoever squeezes a picture keeps all or part of it, while a neighbouring shot also shows something new. The corners may stick out by 1.2% on average.
+  At 1%, 1.5% and 3% the false copies were 132, 198 and 275, and the true ones 281, 328 and 334. Two overlapping crops, one of them squeezed, are now only `similar`.
+- Raising the first verdict's sum for another shot by 1 or 2 also worked, but lost 7 or 30 of 3,200 ordinary edits. Doubt in proportion to the stretch lost 2.
+
+The check was run once, after the last change. Its scenes are from the examples of `facebookresearch/vggsfm`, `CUT3R/CUT3R`, `yyfz/Pi3`, `mint-lab/3dv_tutorial` and `cvg/Hierarchical-Localization`.
+Its shops, forms, stands and photographs were not used for these rules either. The pages were, with other photographs in them.
+
+| false copies, pair by pair | pairs | release | first attempt | now |
+| --- | --- | --- | --- | --- |
+| shots of a scene | 4,477 | 19 | 15 | 9 |
+| hung | 20,544 | 96 | 185 | 89 |
+| squeezed to 48% to 62% | 20,544 | 49 | 233 | **52** |
+| squeezed to 62% to 85% | 5,136 | 22 | 42 | 16 |
+| forms: plain, hung and squeezed | 11,684 | 227 | 242 | 189 |
+| stands | 5,820 | 136 | 138 | 115 |
+| pages | 5,238 | 57 | 63 | 47 |
+| receipts | 27,587 | 1 | 1 | 1 |
+| shared overlays | 21,270 | 0 | 0 | 0 |
+
+| true copies | pairs | release | first attempt | now |
+| --- | --- | --- | --- | --- |
+| gallery works that were not fitted: with wall | 48 | 35 | 43 | 42 |
+| cut close | 48 | 37 | 46 | 44 |
+| Ghent, made again and smaller | 20 | 12 | 13 | 13 |
+| drawn gallery | 615 | 437 | 514 | 506 |
+| photographs at about half their width | 215 | 86 | 195 | 168 |
+| other edits of photographs | 3,200 | 3,108 | 3,108 | 3,104 |
+| edited forms, stands and pages | 1,574 | 1,318 | 1,315 | 1,314 |
+| the same hung | 1,348 | 507 | 492 | 453 |
+| the same squeezed to 62% to 85% | 1,348 | 585 | 591 | 464 |
+
+Every kind of rival is at or below the release in sum, and one row of shots is 3 above it. **The 92% is missed:** all 108 gallery photographs give 84% with their wall, and 89% cut close.
+The other price is that tilted or squeezed print is `similar` more often than in the release.

@@ -14,7 +14,7 @@ from make_set import read_searches
 
 # The rivals of each line, and what is added to it so that false copies do not rise.
 LINES = {
-    "another_shot": ("shot", 1.3),
+    "another_shot": ("shot", 1.2),
     "another_print": ("document|form|page", 0.0),
     "another_object": ("stand", 1.0),
     "shared_overlay": ("^(?!.*(shot|document|form|page|stand))", 2.5),
@@ -22,7 +22,7 @@ LINES = {
 RIVALS = "rivals$|^same_|^unpublished"
 PRINT = "document|form|page|stand"
 FOUND_BY_VIEWS = "among|region|negative"
-TERMS = 10
+TERMS = 12
 # The column of compare_pairs.
 SPREAD = 3
 

@@ -27,6 +27,7 @@ constexpr float kGapPrior = 5;
 // Of an inset's sides. Keypoints on its outline may match whatever it holds.
 constexpr float kInsetMargin = 0.05;
 constexpr float kSureLack = 1.5;
+constexpr float kShortStep = 0.01;
 
 // By coordinate, so that loops over them use vector instructions.
 struct Points {
@@ -71,6 +72,29 @@ Point square_direction(Point arrow) {
   return std::isnormal(length) ? squared(squared(arrow) * (1 / length)) : Point{};
 }
 
+// How many times as long the arrow is once placed, if sizes are kept, and at least 1. A picture at half its width would
+// otherwise hide half the parallax of a step to the side.
+float lengthening(const Placement& placement, Spot spot) {
+  spot.arrow = spot.arrow * (kShortStep / spot.arrow.length());
+  const Point along = placement.apply(spot).arrow;
+  const Point across = placement.apply(Spot{spot.centre, {-spot.arrow.y, spot.arrow.x}}).arrow;
+  return std::fmax(1.0F, along.length() / std::sqrt(std::abs((along.x * across.y) - (along.y * across.x))));
+}
+
+// How far the corners of one picture lie outside the other on average, in its own sides.
+float overhang(const Box& own, const Placement& to_other, const Box& other) {
+  const Placement back = to_other.inverse();
+  float sum = 0;
+  for (const Point corner : {own.low, own.high, {own.low.x, own.high.y}, {own.high.x, own.low.y}}) {
+    const auto [x, y] = to_other.apply(corner);
+    const Point inside{std::fmin(std::fmax(x, other.low.x), other.high.x),
+                       std::fmin(std::fmax(y, other.low.y), other.high.y)};
+    const Point out = back.apply(inside) - corner;
+    sum += std::fmin(1.0F, Point{out.x / own.size().x, out.y / own.size().y}.length());
+  }
+  return sum / 4;
+}
+
 // The share of its dimensions that are zero.
 float blankness(const Code& code) {
   uint8_t zeros = 0;
@@ -96,6 +120,8 @@ class Differences {
     signs_[kLowDistance] = log_distance(inliers_.size() / 10);
     signs_[kHighDistance] = log_distance(inliers_.size() * 85 / 100);
     signs_[kStretch] = std::log(placement_.stretch_at(pairs_.front().query.centre));
+    signs_[kOverhang] = std::min(overhang(query_.layout.extent, placement_, stored_.layout.extent),
+                                 overhang(stored_.layout.extent, placement_.inverse(), query_.layout.extent));
     compare_neighbours(measure_misfits());
     measure_print();
     const Unmatched in_query = unmatched_in(query_);
@@ -140,8 +166,9 @@ class Differences {
     std::vector<float> misfits(pairs_.size());
     Points directions;
     Point in_line;
+    const Placement to_query = exact.inverse();
     for (size_t i = 0; i < pairs_.size(); ++i) {
-      const Point off = miss(exact, i);
+      const Point off = miss(exact, i) * lengthening(to_query, {places_[i], miss(exact, i)});
       misfits[i] = off.length() / noise[i];
       directions.add(off * (1 / (off.length() + (2 * noise[i]))));
       in_line = in_line + squared(directions[i]);

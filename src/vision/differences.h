@@ -41,6 +41,8 @@ enum Sign : uint8_t {
   kPatchyDistance,
   // One direction is scaled more than the other, which makes every match worse.
   kStretch,
+  // Each picture shows something beyond the other's edge, as when a camera has turned.
+  kOverhang,
 
   // How far the inliers lie from their places, against what noise would explain.
   kUsualMisfit,

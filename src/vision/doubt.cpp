@@ -9,8 +9,11 @@ namespace {
 // That of six keypoints. However much a picture looks like print, it is no other picture for that alone.
 constexpr float kLeastGapSign = 2.35;
 
-// That of a picture at 60% of its width.
-constexpr float kLeastSqueezeSign = 0.5;
+// That of a picture at 64% of its width.
+constexpr float kLeastSqueezeSign = 0.45;
+
+// A stretch blurs what tells two pictures apart, and is what another viewpoint gives. So it must not excuse them.
+constexpr float kDoubtPerStretch = 4;
 
 struct Odds {
   struct Term {
@@ -27,6 +30,11 @@ struct Odds {
 
   const Signs& signs;
 };
+
+// A squeezed copy is the whole picture or a crop of it, where a neighbouring shot is shifted as well.
+float doubt_of_squeeze(const Signs& signs) {
+  return std::min(Odds{signs}(-1.2, {{kOverhang, 100}}), 10 * (signs[kStretch] - kLeastSqueezeSign));
+}
 
 }  // namespace
 
@@ -129,29 +137,31 @@ float doubt_from(const Signs& signs) {
   const float swapped_inset = odds(-31.29, {{kSwappedLack, 3.07}, {kSwappedClarity, 8.92}, {kInliers, 3.07}});
   const float anywhere = std::max({another_shot, moved_thing, another_print, shared_overlay, swapped_inset});
   const bool has_gap = signs[kLargestGap] >= kLeastGapSign;
-  return has_gap ? std::max({anywhere, gap_with_inset, gap_in_page, gap_with_entries, gap_in_each_field, gap_on_stand})
-                 : anywhere;
+  const float in_gap = std::max({gap_with_inset, gap_in_page, gap_with_entries, gap_in_each_field, gap_on_stand});
+  const float fitted = has_gap ? std::max(anywhere, in_gap) : anywhere;
+  return std::max(fitted + (kDoubtPerStretch * signs[kStretch]), doubt_of_squeeze(signs));
 }
 
 // bench/pictures/fit_photographs.py prints these lines. See journal/photographs-of-works.md.
 float doubt_of_photograph(const Signs& signs) {
   const Odds odds{signs};
-  const float another_shot = odds(0.14, {{kMoved, 5.76},
-                                         {kHighMisfit, 2.54},
-                                         {kLargestSureGap, 2.18},
-                                         {kInliers, -3.25},
-                                         {kDrift, 31.31},
-                                         {kMostGapBlankness, -32.14},
-                                         {kBlankness, -24.67},
-                                         {kStretch, -5.91},
-                                         {kUsualMisfit, 2.67},
-                                         {kMostGapSquareness, 3.73}});
+  const float another_shot = odds(-6.77, {{kHighMisfit, 5.45},
+                                          {kInliers, -3.86},
+                                          {kDrift, 44.19},
+                                          {kMoved, 3.11},
+                                          {kLargestSureGap, 2.54},
+                                          {kUnrepeated, -1.97},
+                                          {kMisfitInLine, 15.84},
+                                          {kMostGapBlankness, -20.24},
+                                          {kBlankness, -15.70},
+                                          {kStretch, -6.71},
+                                          {kMostGapSquareness, 4.33},
+                                          {kLowDistance, 1.58}});
   const float another_print = odds(-9.90, {{kSquareness, 9.53},
                                            {kMostGapSquareness, 12.26},
                                            {kKin, 2.71},
                                            {kLostInGaps, -1.83},
                                            {kSpareSpread, -15.38},
-                                           {kStretch, -5.84},
                                            {kDrift, 23.68},
                                            {kMoved, 3.96},
                                            {kSwappedClarity, 7.06},
@@ -179,8 +189,9 @@ float doubt_of_photograph(const Signs& signs) {
   // These are not fitted. The lines above let through pages unlike those that they were fitted to.
   const float same_pixels = odds(3.5, {{kLowDistance, -1}});
   const float swapped_inset = odds(-0.5, {{kSwappedLack, 1}});
-  const float any_print = signs[kStretch] < kLeastSqueezeSign ? odds(-4.2, {{kSquareness, 10}}) : another_print;
-  return std::max({another_shot, another_print, another_object, shared_overlay, same_pixels, swapped_inset, any_print});
+  const float any_print = signs[kStretch] < kLeastSqueezeSign ? odds(-4.2, {{kSquareness, 10}}) : another_print + 1;
+  return std::max({another_shot, another_print, another_object, shared_overlay, same_pixels, swapped_inset, any_print,
+                   doubt_of_squeeze(signs)});
 }
 
 }  // namespace mosaic::vision

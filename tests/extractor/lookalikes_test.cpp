@@ -93,6 +93,22 @@ cv::Mat rescanned(const cv::Mat& picture) {
   return scan;
 }
 
+cv::Mat squeezed(const cv::Mat& picture, double width) {
+  cv::Mat narrow;
+  cv::resize(picture, narrow, {}, width, 1, cv::INTER_AREA);
+  return narrow;
+}
+
+// A nearly flat scene. After a step to the side, its pillars have moved by `parallax` pixels more than its wall.
+cv::Mat facade(uint32_t seed, int parallax) {
+  const cv::Mat wall = grey_of(discs(seed, 800, 450));
+  cv::Mat view = wall({8 * parallax, 0, 600, 450}).clone();
+  for (int x = 130; x < 540; x += 130) {
+    wall({x, 0, 65, 450}).copyTo(view({x - (9 * parallax), 0, 65, 450}));
+  }
+  return view;
+}
+
 cv::Mat through_wide_lens(const cv::Mat& work) {
   const cv::Point2f middle = cv::Point2f(work.size()) / 2;
   cv::Mat_<cv::Point2f> sources(work.size());
@@ -123,6 +139,15 @@ class Lookalikes : public testing::Test {
     EXPECT_LT(lookalike.score(), 0.5);
     const vision::Evidence rescan = compare_features(features(rescanned(picture)), stored);
     EXPECT_TRUE(rescan.is_copy()) << rescan.doubt;
+  }
+
+  void expect_two_either_way(const cv::Mat& picture, const cv::Mat& other) {
+    const vision::Features a = features(picture);
+    const vision::Features b = features(other);
+    for (const vision::Evidence& evidence : {compare_features(a, b), compare_features(b, a)}) {
+      EXPECT_GT(evidence.inliers, 20);
+      EXPECT_FALSE(evidence.is_copy()) << evidence.doubt;
+    }
   }
 
   app::Extractor extractor_;
@@ -157,10 +182,28 @@ TEST_F(Lookalikes, OneViewOfAStereoCardIsACopyOfIt) {
 }
 
 TEST_F(Lookalikes, APictureAtHalfItsWidthIsACopyEitherWay) {
-  cv::Mat squeezed;
-  cv::resize(photograph_, squeezed, {}, 0.5, 1, cv::INTER_AREA);
-  EXPECT_TRUE(compare_features(features(squeezed), features(photograph_)).is_copy());
-  EXPECT_TRUE(compare_features(features(photograph_), features(squeezed)).is_copy());
+  const vision::Features narrow = features(squeezed(photograph_, 0.5));
+  EXPECT_TRUE(compare_features(narrow, features(photograph_)).is_copy());
+  EXPECT_TRUE(compare_features(features(photograph_), narrow).is_copy());
+}
+
+TEST_F(Lookalikes, ASqueezeMakesNoCopyOfTheNeighbouringShot) {
+  for (const int parallax : {3, 7}) {
+    expect_two_either_way(squeezed(facade(2, parallax), 0.55), facade(2, 0));
+  }
+  expect_two_either_way(squeezed(facade(3, 9), 0.65), facade(3, 0));
+}
+
+TEST_F(Lookalikes, AWideLensMakesNoCopyOfTheNeighbouringShot) {
+  for (const int parallax : {4, 5}) {
+    expect_two_either_way(through_wide_lens(facade(4, parallax)), facade(4, 0));
+  }
+}
+
+TEST_F(Lookalikes, ASqueezeMakesNoCopyOfASlipWithOtherEntries) {
+  const cv::Mat other = slip(3);
+  slip(4).rowRange(0, 450).copyTo(other.rowRange(0, 450));
+  expect_two_either_way(squeezed(slip(3), 0.6), other);
 }
 
 TEST_F(Lookalikes, ALabelOnAPhotographLeavesItACopy) {
