@@ -110,3 +110,19 @@ floors above. A holder's profile is flat, and its lookups in the store are about
 
 We had expected large gains from the model, since the earlier weights were set by hand. They were close to the best. Keys that keep near words at one team would let
 packing gain more, but would [put a hot word's successors there too](one-look.md#fewer-words-or-siblings-at-one-team), so we left them.
+
+## What a search asks
+
+A search's **breadth** sets how much it asks. It is 80 for bare descriptors and 192 for a query with keypoints, or a quarter of the query's descriptors if that is more.
+The number of descriptors looked up is at least three quarters of the breadth, if the query has so many. With a breadth of 80 a search asks:
+
+| words in the vocabulary | about so many peers | lookups | teams asked |
+| --- | --- | --- | --- |
+| up to 40 | 16 | 88 | all |
+| 250 | 600 | about 280 | about 85 |
+| 1,000 | 2,400 | about 320 | about 115 |
+| 25,000 | 60,000 | about 210 | about 186 |
+
+Asking a [team](../docs/placement.md#teams) costs one datagram each way for up to 8 lookups. So a word that several descriptors point to is preferred to one that only
+a single descriptor does. The words chosen settle which descriptors are looked up. In a vocabulary of 133 to 8,192 words, the search then fills its
+datagrams with less likely words that the same teams hold. For what those add, it drops its least promising datagrams.

@@ -1,4 +1,4 @@
-"""Makes a set like make_set.py's, of the copies that need a closer look. See docs/matching.md."""
+"""Makes a set like make_set.py's, of the copies that need a closer look. See journal/matching-trials.md."""
 
 from dataclasses import dataclass
 from itertools import islice

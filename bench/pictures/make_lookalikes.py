@@ -1,6 +1,6 @@
 """Makes a set of different pictures that look alike, and of true copies of them, in the form of make_set.py.
 
-SOURCE holds these folders of JPEGs. docs/matching.md says where to get them.
+SOURCE holds these folders of JPEGs. journal/matching-trials.md says where to get them.
   documents/NAME/  the scans of one document. Many documents should share a form
   scenes/NAME/     shots of one scene with depth, from different places
   flat/NAME/       shots of one flat thing, or from one place. These are copies of the first

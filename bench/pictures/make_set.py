@@ -1,6 +1,6 @@
 """Turns folders of photographs into pictures to publish and searches with known answers.
 
-Writes OUT/published/*, OUT/queries/* and OUT/searches.json. See docs/matching.md.
+Writes OUT/published/*, OUT/queries/* and OUT/searches.json. See journal/matching-trials.md.
 """
 
 import argparse
