@@ -11,15 +11,17 @@
 namespace mosaic::extractor {
 namespace {
 
-// Rows are worked on as four floats for each pixel, with room up to a multiple of this many.
+// Rows are worked on as four values for each pixel, with room up to a multiple of this many.
 constexpr int kBlock = 64;
 // Independent sums, to fill the time that one addition takes.
 constexpr int kAbreast = 4;
+// The pixels in the widest vector.
+constexpr int kMostTapsAtOnce = 4;
 
 using Pixel = Vector<float, 4>;
 using Line = std::vector<float>;
 
-Line line_of(int pixels) { return Line(((size_t{4} * pixels / kBlock) + 1) * kBlock); }
+size_t room_for(int pixels) { return ((size_t{4} * pixels / kBlock) + 1) * kBlock; }
 
 template <typename Floats>
 MOSAIC_KERNEL inline Floats clipped(Floats values) {
@@ -30,6 +32,9 @@ MOSAIC_KERNEL inline Floats clipped(Floats values) {
 class Opaque {
  public:
   using Sum = float;
+  // Bytes keep the rows within a filter's reach in the cache.
+  using Mean = uint8_t;
+  static constexpr bool kAddsInAnyOrder = true;
 
   explicit Opaque(const Rows& rows) : rows_(rows), sums_(static_cast<size_t>(rows.width) * rows.bands) {}
 
@@ -47,7 +52,7 @@ class Opaque {
     return as<float>(as<int>((sum + static_cast<float>(half)) / static_cast<float>(count)));
   }
 
-  MOSAIC_KERNEL void read_mean(int top, int box, float* out) {
+  MOSAIC_KERNEL void read_mean(int top, int box, auto* out) {
     if (box == 1) {
       spread(rows_.at(top), out);
       return;
@@ -79,8 +84,8 @@ class Opaque {
   }
 
  private:
-  template <typename Value>
-  MOSAIC_KERNEL void spread(const Value* __restrict row, float* __restrict out) const {
+  template <typename Value, typename Out>
+  MOSAIC_KERNEL void spread(const Value* __restrict row, Out* __restrict out) const {
     const int width = rows_.width;
     if (rows_.bands == 4) {
       for (int i = 0; i < 4 * width; ++i) {
@@ -88,12 +93,12 @@ class Opaque {
       }
     } else if (rows_.bands == 3) {
       for (int x = 0; x < width - 1; ++x) {
-        store(as<float>(load<4>(row + (3 * x))), out + (4 * x));
+        store(as<Out>(load<4>(row + (3 * x))), out + (4 * x));
       }
       std::copy_n(row + (3 * (width - 1)), 3, out + (4 * (width - 1)));
     } else {
       for (int x = 0; x < width; ++x) {
-        store(Pixel(row[x]), out + (4 * x));
+        store(Vector<Out, 4>(row[x]), out + (4 * x));
       }
     }
   }
@@ -106,6 +111,8 @@ class Opaque {
 class Translucent {
  public:
   using Sum = double;
+  using Mean = float;
+  static constexpr bool kAddsInAnyOrder = false;
 
   explicit Translucent(const Rows& rows) : rows_(rows), sums_(size_t{4} * rows.width) {
     for (int alpha = 0; alpha < 256; ++alpha) {
@@ -154,6 +161,16 @@ std::vector<typename Kind::Sum> weights_of(const Resampling& axis) {
   return weights;
 }
 
+// Adds up the pixels that lie side by side in a vector.
+template <typename Value, int kLanes>
+MOSAIC_KERNEL inline Vector<Value, 4> folded(Vector<Value, kLanes> pixels) {
+  if constexpr (kLanes == 4) {
+    return pixels;
+  } else {
+    return folded<Value, kLanes / 2>(pixels.lo + pixels.hi);
+  }
+}
+
 // Resamples one row at a time along its length.
 template <typename Kind>
 class Across {
@@ -161,12 +178,19 @@ class Across {
   Across(const Resampling& axis, int width)
       : axis_(axis),
         width_(width),
-        weights_(weights_of<Kind>(axis)),
-        line_(line_of(width + axis.box + (2 * axis.taps) + kBlock)),
-        sums_(line_of(axis.size()).size()) {
+        line_(room_for(width + axis.box + (2 * axis.taps) + kBlock)),
+        sums_(room_for(axis.size())) {
+    const size_t padded_taps = (axis.taps + size_t{kMostTapsAtOnce} - 1) / kMostTapsAtOnce * kMostTapsAtOnce;
+    const auto start_of = [&](size_t weight) {
+      return 4 * ((weight / axis.taps * padded_taps) + (weight % axis.taps));
+    };
+    weights_.resize(start_of(axis.weights.size()));
+    for (size_t i = 0; i < axis.weights.size(); ++i) {
+      std::fill_n(&weights_[start_of(i)], 4, Kind::weight_of(axis.weights[i]));
+    }
     for (int x = 0; x < axis.size() || x % kAbreast != 0; ++x) {
       const Resampling::Place place = axis.places[std::min(x, axis.size() - 1)];
-      sources_.push_back({input() + (4 * place.first), &weights_[place.weights]});
+      sources_.push_back({input() + (4 * place.first), &weights_[start_of(place.weights)]});
     }
   }
   Across(const Across&) = delete;
@@ -185,20 +209,22 @@ class Across {
     }
     repeat(row, taps, line_.data());
     repeat(row + (4 * (axis_.means - 1)), taps, row + (4 * axis_.means));
+    constexpr int kAtOnce = Kind::kAddsInAnyOrder ? kLanes : 4;
     const Source* sources = sources_.data();
     typename Kind::Sum* all_sums = sums_.data();
     for (size_t x = 0, size = sources_.size(); x < size; x += kAbreast) {
-      Sums sums[kAbreast] = {};
+      Vector<typename Kind::Sum, kAtOnce> sums[kAbreast] = {};
 #pragma nounroll
-      for (ptrdiff_t tap = 0; tap < taps; ++tap) {
+      for (ptrdiff_t at = 0; at < ptrdiff_t{4} * taps; at += kAtOnce) {
 #pragma unroll
         for (int i = 0; i < kAbreast; ++i) {
-          sums[i] += sources[x + i].weights[tap] * as<typename Kind::Sum>(load<4>(sources[x + i].pixels + (4 * tap)));
+          const auto [pixels, weights] = sources[x + i];
+          sums[i] += load<kAtOnce>(weights + at) * as<typename Kind::Sum>(load<kAtOnce>(pixels + at));
         }
       }
 #pragma unroll
       for (int i = 0; i < kAbreast; ++i) {
-        store(sums[i], all_sums + (4 * (x + i)));
+        store(folded(sums[i]), all_sums + (4 * (x + i)));
       }
     }
     for (size_t i = 0, count = sums_.size(); i < count; i += kLanes) {
@@ -235,6 +261,7 @@ class Across {
 
   const Resampling& axis_;
   int width_;
+  // Each is there for each of a pixel's values, and zeros fill a filter's last vector.
   std::vector<typename Kind::Sum> weights_;
   Line line_;
   std::vector<typename Kind::Sum> sums_;
@@ -242,11 +269,14 @@ class Across {
 };
 
 // Resamples the columns, and keeps only the rows that are within reach.
-template <typename Kind>
+template <typename Kind, typename Value>
 class Down {
  public:
   Down(const Resampling& axis, int width)
-      : axis_(axis), weights_(weights_of<Kind>(axis)), recent_(axis.taps, line_of(width)), in_reach_(axis.taps) {}
+      : axis_(axis),
+        weights_(weights_of<Kind>(axis)),
+        recent_(axis.taps, std::vector<Value>(room_for(width))),
+        in_reach_(axis.taps) {}
 
   // `make_row` is given a row's number and its place. `out` needs the room of a line.
   template <int kLanes>
@@ -279,29 +309,32 @@ class Down {
   const Resampling& axis_;
   std::vector<typename Kind::Sum> weights_;
   // By their number modulo the taps.
-  std::vector<Line> recent_;
-  std::vector<const float*> in_reach_;
+  std::vector<std::vector<Value>> recent_;
+  std::vector<const Value*> in_reach_;
   int made_ = 0;
 };
 
 // A reduction takes the columns first, and an enlargement the rows.
-template <typename Kind>
-cv::Mat resampled(const Rows& rows, const Resampling& horizontal, const Resampling& vertical, bool enlarges) {
+template <typename Kind, bool kEnlarges>
+cv::Mat resampled(const Rows& rows, const Resampling& horizontal, const Resampling& vertical) {
   Kind source(rows);
   Across<Kind> across(horizontal, rows.width);
-  Down<Kind> down(vertical, enlarges ? horizontal.size() : rows.width);
-  Line line = line_of(horizontal.size());
+  Down<Kind, std::conditional_t<kEnlarges, float, typename Kind::Mean>> down(
+      vertical, kEnlarges ? horizontal.size() : rows.width);
+  Line line(room_for(horizontal.size()));
   cv::Mat rgba(vertical.size(), horizontal.size(), CV_8UC4);
   with_vectors([&]<int kLanes>() MOSAIC_KERNEL {
-    const auto make_row = [&](int number, float* out) MOSAIC_KERNEL {
-      source.read_mean(number * vertical.box, vertical.box, enlarges ? across.input() : out);
-      if (enlarges) {
+    const auto make_row = [&](int number, auto* out) MOSAIC_KERNEL {
+      if constexpr (kEnlarges) {
+        source.read_mean(number, 1, across.input());
         across.template resample<kLanes>(/*clips=*/false, out);
+      } else {
+        source.read_mean(number * vertical.box, vertical.box, out);
       }
     };
     for (int y = 0; y < rgba.rows; ++y) {
-      down.template resample<kLanes>(y, make_row, enlarges ? line.data() : across.input());
-      if (!enlarges) {
+      down.template resample<kLanes>(y, make_row, kEnlarges ? line.data() : across.input());
+      if (!kEnlarges) {
         across.template resample<kLanes>(/*clips=*/true, line.data());
       }
       source.write(line.data(), rgba.cols, rgba.ptr(y));
@@ -325,18 +358,20 @@ cv::Mat resized(const Rows& rows, int side) {
   // A thin picture keeps one pixel.
   const double across = std::min<double>(factor, rows.width);
   const double down = std::min<double>(factor, rows.height);
-  const auto resample = rows.has_alpha && across != 1 && down != 1 ? resampled<Translucent> : resampled<Opaque>;
+  const bool is_translucent = rows.has_alpha && across != 1 && down != 1;
   if (factor < 1) {
+    const auto resample = is_translucent ? resampled<Translucent, true> : resampled<Opaque, true>;
     return resample(rows, Resampling::enlargement(rows.width, 1 / factor, rows.have_small_tiles ? kSmallTile : INT_MAX),
-                    Resampling::enlargement(rows.height, 1 / factor, 1), /*enlarges=*/true);
+                    Resampling::enlargement(rows.height, 1 / factor, 1));
   }
   const auto as_rounded = [](double exact) { return 1 / (1 / exact); };
   const bool has_small_tiles = rows.have_small_tiles || Resampling::box_for(rows.height, as_rounded(down)) > 1;
   const bool goes_by_rows = Resampling::box_for(rows.width, as_rounded(across)) > 1;
   const int strip =
       rows.are_sequential ? kSequentialStrip : (goes_by_rows ? 1 : (has_small_tiles ? kSmallTile : kStrip));
+  const auto resample = is_translucent ? resampled<Translucent, false> : resampled<Opaque, false>;
   return resample(rows, Resampling::reduction(rows.width, as_rounded(across), has_small_tiles ? kSmallTile : INT_MAX),
-                  Resampling::reduction(rows.height, as_rounded(down), strip), /*enlarges=*/false);
+                  Resampling::reduction(rows.height, as_rounded(down), strip));
 }
 
 }  // namespace mosaic::extractor
