@@ -324,6 +324,16 @@ std::optional<std::string> Cluster::why_peer_unsettled(Peer& peer) {
   return std::nullopt;
 }
 
+size_t Cluster::wanted_voters() {
+  std::map<size_t, size_t> peers_on;
+  size_t most = 0;
+  for (const Peer* peer : members()) {
+    most = std::max(most, ++peers_on[machine_of(peer->number)]);
+  }
+  // Three lone peers beside one larger machine are a majority only of five.
+  return std::min(peers_on.size() == 4 && members().size() - most == 3 ? 5 : kVoters, members().size());
+}
+
 std::optional<std::string> Cluster::why_ranges_unsettled() {
   struct Seen {
     dht::RangeStatus status;
@@ -348,7 +358,7 @@ std::optional<std::string> Cluster::why_ranges_unsettled() {
                          seen.status.serving.size(), seen.status.epoch);
     }
     if (const size_t replicas = seen.serving + seen.status.witnesses.size();
-        replicas < std::min(kVoters, members().size())) {
+        replicas < wanted_voters()) {
       return fmt::format("{} has only {} voters", range.text(), replicas);
     }
     for (const dht::PeerInfo& witness : seen.status.witnesses) {

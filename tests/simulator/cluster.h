@@ -116,6 +116,7 @@ class Cluster {
   void stop(Peer& peer, bool power_lost);
   Task<> leave(Peer* peer);
   std::optional<std::string> why_peer_unsettled(Peer& peer);
+  size_t wanted_voters();
   std::optional<std::string> why_ranges_unsettled();
 
   simulated::World& world_;

@@ -23,9 +23,9 @@ const Candidate* lowest(std::span<const Candidate> candidates, Rank rank) {
   return best;
 }
 
-bool outlast_any_region(const std::vector<PeerInfo>& voters) {
+bool outlast_any(uint32_t PeerInfo::* label, const std::vector<PeerInfo>& voters) {
   return std::ranges::all_of(voters, [&](const PeerInfo& one) {
-    return 2 * std::ranges::count(voters, one.region, &PeerInfo::region) < std::ssize(voters);
+    return 2 * std::ranges::count(voters, one.*label, label) < std::ssize(voters);
   });
 }
 
@@ -404,7 +404,7 @@ size_t ConfigDraft::least_voters(Absence absence) const {
   return absence == Absence::brief || may_be_needed ? kLeastVoters : kMinCopies;
 }
 
-std::vector<bool> ConfigDraft::choose_voters() const {
+std::vector<bool> ConfigDraft::choose_voters(bool has_floor) const {
   std::vector<bool> votes(slots_.size());
   // A silent voter of three hands its vote straight to a newcomer. Had it been one of four, the three that remain would
   // have to decide together ever after.
@@ -412,12 +412,21 @@ std::vector<bool> ConfigDraft::choose_voters() const {
     std::transform(slots_.begin(), slots_.end(), votes.begin(), std::mem_fn(&Slot::answers));
     return votes;
   }
-  votes = deal_votes();
+  votes = deal_votes(kVoters);
   // Among fewer peers there may be none to recruit, and then fewer voters outlive more deaths.
   if (network_.regions >= kRegionsToSpareOne && peers_ >= 2 * kVoters) {
     keep_regions_even(votes);
   }
   // One machine fails far more often than three at once.
+  // One machine fails far more often than three at once. Without a floor, its operator means it to go on alone.
+  if (has_floor && !outlast_any(&PeerInfo::machine, voters_of(votes))) {
+    std::vector<bool> fewer = deal_votes(kLeastVoters);
+    const std::vector<PeerInfo> reliable = peers_if(
+        [&](const Slot& slot) { return fewer[&slot - slots_.data()] && !slot.absence && !slot.peer.is_part_time; });
+    if (reliable.size() == kLeastVoters && distinct(reliable, &PeerInfo::machine) >= kHolders) {
+      votes = std::move(fewer);
+    }
+  }
   keep_quorum(votes);
   return votes;
 }
@@ -428,7 +437,7 @@ std::vector<PeerInfo> ConfigDraft::voters_of(const std::vector<bool>& votes) con
 
 void ConfigDraft::keep_regions_even(std::vector<bool>& votes) const {
   std::vector<bool> evened = votes;
-  for (size_t member = 0; member < slots_.size() && !outlast_any_region(voters_of(evened)); ++member) {
+  for (size_t member = 0; member < slots_.size() && !outlast_any(&PeerInfo::region, voters_of(evened)); ++member) {
     const std::vector<PeerInfo> voters = voters_of(evened);
     const auto votes_beside = [&](const Slot& slot) -> size_t {
       return std::ranges::count(voters, slot.peer.region, &PeerInfo::region);
@@ -447,16 +456,16 @@ void ConfigDraft::keep_regions_even(std::vector<bool>& votes) const {
       evened[std::ranges::max_element(slots_, {}, dispensability) - slots_.begin()] = false;
     }
   }
-  if (outlast_any_region(voters_of(evened))) {
+  if (outlast_any(&PeerInfo::region, voters_of(evened))) {
     votes = std::move(evened);
   }
 }
 
-std::vector<bool> ConfigDraft::deal_votes() const {
+std::vector<bool> ConfigDraft::deal_votes(size_t count) const {
   std::vector<bool> votes(slots_.size());
   std::vector<PeerInfo> voters;
   size_t voting_holders = 0;
-  for (size_t chosen = 0; chosen < std::min(kVoters, slots_.size()); ++chosen) {
+  for (size_t chosen = 0; chosen < std::min(count, slots_.size()); ++chosen) {
     // The first holders vote because their heartbeats then make up each other's majority.
     const auto rank = [&](size_t member) {
       const Slot& slot = slots_[member];
@@ -464,7 +473,7 @@ std::vector<bool> ConfigDraft::deal_votes() const {
         return std::ranges::count(voters, slot.peer.*label, label);
       };
       const bool fails_at_night = slot.peer.is_part_time && votes_like_its(&PeerInfo::is_part_time) >= kVoters / 2;
-      const bool makes_majority =
+      const bool makes_majority = count < kVoters ? votes_like_its(&PeerInfo::machine) >= count / 2 :
           network_.regions >= kRegionsToSpareOne && votes_like_its(&PeerInfo::region) >= kMostVotesInARegion;
       const bool core = slot.stays_as_holder() && voting_holders < kHolders;
       return std::tuple(bool{votes[member]}, slot.absence, fails_at_night, makes_majority, !core, slot.holds(),
@@ -530,7 +539,7 @@ std::optional<Config> ConfigDraft::finish() const {
   next.extra_holders = extra_holders_;
   next.steady_peers = floor_.steady_peers(current_, peers_if(&Slot::answers));
   next.predates_floor = false;
-  const std::vector<bool> votes = choose_voters();
+  const std::vector<bool> votes = choose_voters(next.needs_two_machines());
   next.unanimous = must_be_unanimous(votes);
   const auto serves_on = [](const Slot& slot) { return slot.role == Role::serving && !slot.retiring; };
   const bool is_complete = std::cmp_greater_equal(std::ranges::count_if(slots_, serves_on), wanted_holders());

@@ -152,9 +152,10 @@ class ConfigDraft {
   size_t least_voters(Absence absence) const;
   // Whether the range is of a network of three, in which only one disk may be old.
   bool is_of_three() const { return current_.voter_count() == kMinCopies && !current_.unanimous; }
-  std::vector<bool> choose_voters() const;
+  // Five instead of seven, if only so three machines can decide without the fourth.
+  std::vector<bool> choose_voters(bool has_floor) const;
   // Neither the part-time peers nor a region get the majority while another member could vote instead.
-  std::vector<bool> deal_votes() const;
+  std::vector<bool> deal_votes(size_t count) const;
   std::vector<PeerInfo> voters_of(const std::vector<bool>& votes) const;
   // Silent members keep their votes for now, if the range would otherwise come to depend on one region.
   void keep_regions_even(std::vector<bool>& votes) const;

@@ -213,7 +213,8 @@ Task<> Reconfigurer::attend(Config config, Wish wish) {
       report(config, *decided, dead);
     }
   } else if (!value) {
-    const bool could_gain_voter = config.voter_count() < std::min(kVoters, context_.directory.peer_count());
+    const bool could_gain_voter = config.voter_count() < std::min(kVoters, context_.directory.peer_count()) &&
+                                  !(config.voter_count() == kLeastVoters && context_.directory.peers().machine_count() == kHolders);
     efforts.routine_pause = std::clamp<Duration>(efforts.routine_pause * 2, 1s,
                                                  could_gain_voter ? kMissingVoterPause : kLongestRoutinePause);
     efforts.next_routine = context_.now() + efforts.routine_pause;
