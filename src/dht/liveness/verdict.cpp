@@ -118,14 +118,18 @@ class Panel {
     return other.line.empty() && now_ < other.probe_passed_at + kLineProbeInterval + kOpinionLife;
   }
 
-  // Whether the holder is far later than two judges that are not overloaded are with each other.
+  // Whether the holder is far later than two judges are with each other. Their congestion counts as a strike between
+  // them. It must not silence them, since one bad machine can make all the others feel it.
   bool is_blamed(const Member& holder, Jury jury) const {
     auto others = judges_of(holder, jury);
     std::optional<uint32_t> best_pair;
+    bool two_get_on = false;
     for (const Judge& one : others) {
       for (const Judge& other : others) {
-        if (&one < &other && !one.said.busy() && !other.said.busy()) {
-          best_pair = std::min(best_pair.value_or(UINT32_MAX), strikes_between(one, other));
+        if (&one < &other) {
+          const uint32_t congestion = one.said.busy() || other.said.busy() ? 1 : 0;
+          best_pair = std::min(best_pair.value_or(UINT32_MAX), strikes_between(one, other) + congestion);
+          two_get_on |= strikes_between(one, other) == 0;
         }
       }
     }
@@ -140,7 +144,7 @@ class Panel {
     const auto blames_batches = [&](const Judge& judge) {
       const auto is_far_quicker = [&](const Judge& other) {
         return &other != &judge && judge.against(holder).batches() >=
-                                       kStrikesOnBatches + (kTimesTheBest * judge.against(other.member).batches());
+                                       kStrikesOnBatches + (kTimesTheBest * (judge.against(other.member).batches() + (2 * *best_pair)));
       };
       const auto gets_on = [&](const Judge& other) { return strikes_between(judge, other) == 0; };
       // Under an upload limit, the holder that is sent a batch last gets it late.
@@ -149,7 +153,7 @@ class Panel {
              (&judge.member == &holder || std::ranges::all_of(others, gets_on));
     };
     return best_pair && (std::ranges::all_of(others, blames_line) ||
-                         (jury == Jury::all && *best_pair == 0 && std::ranges::any_of(judges_, blames_batches)));
+                         (jury == Jury::all && two_get_on && std::ranges::any_of(judges_, blames_batches)));
   }
 
   // Whether the holder has long been late for this peer, and itself has strikes against voters that this peer finds on

@@ -48,8 +48,10 @@ const std::vector<Row> kRows = {
     {.rule = "general trouble raises the bar", .strikes = {{"ABC", "D", 3}, {"A", "BC", 1}, {"B", "C", 1}}},
     {.rule = "a holder can still clear that", .strikes = {{"ABC", "D", 5}, {"A", "BC", 1}, {"B", "C", 1}}, .slow = "D"},
     {.rule = "nobody is slow if all are late", .strikes = {{"ABCD", "ABCD", 6}}},
-    {.rule = "two judges must be free of congestion", .strikes = {{"ABC", "D", 3}}, .congested = "BC"},
-    {.rule = "and two are enough", .strikes = {{"ABC", "D", 3}}, .congested = "CD", .slow = "D"},
+    {.rule = "congestion raises the bar too", .strikes = {{"ABC", "D", 4}}, .congested = "BC"},
+    {.rule = "but silences nobody", .strikes = {{"ABC", "D", 5}}, .congested = "BC", .slow = "D"},
+    {.rule = "it triples that for batches", .strikes = {{"A", "D", 0, 8}}, .congested = "BC"},
+    {.rule = "two judges without it are enough", .strikes = {{"ABC", "D", 3}}, .congested = "CD", .slow = "D"},
     {.rule = "without writes nobody is slow", .strikes = {{"ABC", "D", 3}}, .is_idle = true},
 
     {.rule = "two late batches are nothing", .strikes = {{"A", "D", 0, 2}}},
