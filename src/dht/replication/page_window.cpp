@@ -23,7 +23,7 @@ constexpr int kQueuesInARoundTrip = 20;
 constexpr double kOpening = 0.25;
 constexpr double kSharpestClosing = 0.5;
 // A queue that has been gone for this many round trips was only a stall.
-constexpr double kClearWindowsToReopen = 4;
+constexpr double kClearWindowsToReopen = 2;
 // Searches from next door pass this peer's queue too, and they have no long round trip to hide it in.
 constexpr int kWeightOfOwnQueue = 10;
 // What delays single pages for this long is a longer path, or a queue of others' making.
@@ -53,8 +53,9 @@ void PageWindow::measure(size_t asked_bytes, Duration took, Duration own_queue) 
   const Duration allowed = kLeastQueue + (quickest_ / kQueuesInARoundTrip);
   // A page that lost a datagram is late by itself. A queue delays them all.
   const Duration headroom = allowed - std::ranges::min(excess_);
-  const bool is_clear = 4 * headroom > 3 * allowed;
-  clear_windows_ = is_clear ? clear_windows_ + (static_cast<double>(asked_bytes) / bytes_) : 0;
+  // A busy machine delays some pages of every window, so those only count against the clear ones.
+  const double cleared = (2 * headroom > allowed ? 1 : -1) * static_cast<double>(asked_bytes) / bytes_;
+  clear_windows_ = headroom < 0s ? 0 : std::max(clear_windows_ + cleared, 0.0);
   has_met_a_queue_ = headroom < 0s || (has_met_a_queue_ && clear_windows_ < kClearWindowsToReopen);
   // Half of what would use up the headroom, since the effect shows only a round trip later.
   const double step = has_met_a_queue_ ? Seconds(headroom) / Seconds(2 * (quickest_ + kLeastQueue)) : kOpening;

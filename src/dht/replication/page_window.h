@@ -27,7 +27,7 @@ class PageWindow {
   size_t under_way_ = 0;
   Time next_at_ = Time::min();
   bool has_met_a_queue_ = false;
-  // How many times over the window has been answered with hardly any queue.
+  // How many times over the window has been answered with under half of the queue that it may have.
   double clear_windows_ = 0;
   Duration quickest_ = Duration::max();
   // What the latest answers took beyond that.

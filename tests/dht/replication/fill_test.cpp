@@ -94,6 +94,18 @@ TEST_F(DistantFill, IsNotSlowedByTheDistance) {
   expect_rate(20);
 }
 
+TEST_F(DistantFill, IsNotSlowedForLongByOnePauseOfABusyMachine) {
+  store(120);
+  network.world.fabric().set_all_links({.delay = kOneWay, .jitter = 5ms});
+  const Result result = fill([this] {
+    network.world.run_for(500ms);
+    filler.host.clock().pause();
+    network.world.run_for(100ms);
+    filler.host.clock().resume();
+  });
+  EXPECT_GE(result.megabytes_per_second, 20);
+}
+
 TEST_F(DistantFill, UsesMostOfTheFillersLine) {
   store(80);
   filler.host.line().set_quality({.bytes_per_second_down = 5e6});
