@@ -357,8 +357,7 @@ std::optional<std::string> Cluster::why_ranges_unsettled() {
       return fmt::format("{} is served by {} of the {} holders of epoch {}", range.text(), seen.serving,
                          seen.status.serving.size(), seen.status.epoch);
     }
-    if (const size_t replicas = seen.serving + seen.status.witnesses.size();
-        replicas < wanted_voters()) {
+    if (const size_t replicas = seen.serving + seen.status.witnesses.size(); replicas < wanted_voters()) {
       return fmt::format("{} has only {} voters", range.text(), replicas);
     }
     for (const dht::PeerInfo& witness : seen.status.witnesses) {

@@ -107,14 +107,4 @@ Duration Neighbours::unanswered_for(Incarnation run, Time now) const {
   return now - std::max(awake_since_, (*this)[run].unanswered_since.value_or(now));
 }
 
-bool Neighbours::is_calm(Time now) const {
-  int balance = 0;
-  for (const auto& [run, known] : all_) {
-    if (now < known.last_used + kOpinionLife) {
-      balance += known.line.size() < kStrikesOnLine ? 1 : -1;
-    }
-  }
-  return balance >= 0;
-}
-
 }  // namespace mosaic::dht

@@ -116,8 +116,6 @@ class Neighbours {
   bool is_idle(Time now) const { return now >= idle_from_; }
   // Whether this peer has lately been congested.
   bool is_busy(Time now) const { return now < busy_until_; }
-  // Whether it finds most of its neighbours on time.
-  bool is_calm(Time now) const;
   // A wait that suits a quick network, with room for what even the quickest neighbour now takes.
   Duration stretch(Duration usual) const { return usual + (2 * round_trip_); }
 

@@ -143,8 +143,9 @@ class Panel {
     // Only a first holder sees batches, so its word stands alone unless the fault may be its own.
     const auto blames_batches = [&](const Judge& judge) {
       const auto is_far_quicker = [&](const Judge& other) {
-        return &other != &judge && judge.against(holder).batches() >=
-                                       kStrikesOnBatches + (kTimesTheBest * (judge.against(other.member).batches() + (2 * *best_pair)));
+        return &other != &judge &&
+               judge.against(holder).batches() >=
+                   kStrikesOnBatches + (kTimesTheBest * (judge.against(other.member).batches() + (2 * *best_pair)));
       };
       const auto gets_on = [&](const Judge& other) { return strikes_between(judge, other) == 0; };
       // Under an upload limit, the holder that is sent a batch last gets it late.

@@ -184,7 +184,7 @@ Task<> Reconfigurer::look_for_holders(Config config) {
 
 bool Reconfigurer::wish(const Replica& replica, const Wish& wish) {
   const bool is_tried = !efforts_[{replica.config().range, replica.config().epoch}].under_way &&
-                        context_.now() >= replica.contested_until() && context_.neighbours.is_calm(context_.now());
+                        context_.now() >= replica.contested_until();
   if (is_tried) {
     tasks_.spawn(attend(replica.config(), wish));
   }
@@ -213,8 +213,10 @@ Task<> Reconfigurer::attend(Config config, Wish wish) {
       report(config, *decided, dead);
     }
   } else if (!value) {
-    const bool could_gain_voter = config.voter_count() < std::min(kVoters, context_.directory.peer_count()) &&
-                                  !(config.voter_count() == kLeastVoters && context_.directory.peers().machine_count() == kHolders);
+    const PeerTable& peers = context_.directory.peers();
+    // Four machines may have five voters by choice.
+    const bool could_gain_voter =
+        config.voter_count() < std::min(peers.machine_count() == kHolders ? kLeastVoters : kVoters, peers.count());
     efforts.routine_pause = std::clamp<Duration>(efforts.routine_pause * 2, 1s,
                                                  could_gain_voter ? kMissingVoterPause : kLongestRoutinePause);
     efforts.next_routine = context_.now() + efforts.routine_pause;

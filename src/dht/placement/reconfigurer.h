@@ -19,7 +19,7 @@ class Reconfigurer {
 
   // Looks over all the replicas after the current callback, or with others' news within `delay`.
   void review_soon(Duration delay = {});
-  // Tried once. False, and ignored, if something else is under way for the range or most neighbours are late.
+  // Tried once. False, and ignored, if something else is under way for the range.
   bool wish(const Replica& replica, const Wish& wish);
 
   // Only the first holder can tell.
