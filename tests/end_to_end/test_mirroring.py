@@ -5,6 +5,7 @@ import json
 import shutil
 from pathlib import Path
 
+import numpy as np
 import pytest
 from advice import follow, settle
 from proxy import BUSY, before_first_write, proxying
@@ -200,6 +201,38 @@ def test_a_removal_erases_the_texts_that_a_deletion_kept(peer, client, folder, b
     assert b"A secret" in notes()
     peer.run("remove", getattr(first, by))
     assert b"A secret" not in notes()
+
+
+def test_a_sync_reads_no_other_folders_listings(peer, client, scan, folder):
+    def bytes_read(*arguments):
+        sizes = []
+
+        def count(request):
+            answer = request.send_to(peer)
+            sizes.append(len(answer[1]) if request.method == "GET" else 0)
+            return answer
+
+        with proxying(count) as url:
+            mosaic("publish", *arguments, "--jobs", 1, "--peer", url, token=peer.token)
+        return sum(sizes)
+
+    before = bytes_read("f/1.tif"), bytes_read("f", "--delete", "--replace")
+    peer.run("publish", Path(scan("elsewhere/5.tif", 5)).parent)
+    assert (bytes_read("f/1.tif"), bytes_read("f", "--delete", "--replace")) == before
+
+
+def test_a_large_folder_is_mirrored_as_it_shrinks_to_a_small_one(peer, client, scan, new_descriptors):
+    """A sync of 100 files reads the whole catalogue, and one of fewer goes by the folder's index."""
+    Path("f").mkdir()
+    files = [Path(f"f/{number:03}.npy") for number in range(102)]
+    for file in files:
+        np.save(file, new_descriptors()[:4])
+    peer.run("publish", "f")
+    for count in (100, 98):
+        while len(files) > count:
+            files.pop().unlink()
+        peer.run("publish", "f", "--delete")
+        assert names(client) == [file.name for file in files]
 
 
 def test_part_of_a_folder_is_refused(peer, client, folder):

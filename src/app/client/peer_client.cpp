@@ -223,8 +223,6 @@ Json PeerClient::listings_named_like(const std::string& name, const std::string&
   return found;
 }
 
-Json PeerClient::removed_listings(const std::string& name) { return all_pages({{"name", name}, {"removed", true}}); }
-
 Json PeerClient::own_record(const std::string& id, const std::string& name) {
   return get(with_parameters("/v1/images/" + id + "/mine", {{"name", name}}));
 }
@@ -250,12 +248,15 @@ Json PeerClient::whole_page(const std::string& target) {
   }
 }
 
-Json PeerClient::all_pages(std::vector<Parameter> parameters) {
+Json PeerClient::all_pages(std::vector<Parameter> parameters, size_t most) {
   parameters.emplace_back("after", std::nullopt);
   std::vector<Json> all;
   do {
     const Json page = whole_page(with_parameters("/v1/listings", parameters));
     all.insert(all.end(), page.at("listings").begin(), page.at("listings").end());
+    if (all.size() > most) {
+      return nullptr;
+    }
     parameters.back() = {"after", page.at("next").get<std::string>()};
   } while (parameters.back().value);
   std::ranges::sort(

@@ -86,8 +86,8 @@ class PeerClient {
   Json listings(const std::string& name, const std::string& publisher = "");
   // The same, however the name's accents are spelled.
   Json listings_named_like(const std::string& name, const std::string& publisher = "");
-  // The images that had a listing of this name by the peer's publisher, until it was removed or replaced.
-  Json removed_listings(const std::string& name);
+  // All pages of /v1/listings. Null, as soon as that is known, if they have more than `most`.
+  Json all_pages(std::vector<Parameter> parameters, size_t most = SIZE_MAX);
   // What the image's record says of the peer's publisher: the answer of /v1/images/ID/mine.
   Json own_record(const std::string& id, const std::string& name = "");
 
@@ -99,7 +99,6 @@ class PeerClient {
   // Sets the request's `not_after`.
   ClientResponse write_by_known_clocks(ClientRequest& request);
   Json whole_page(const std::string& target);
-  Json all_pages(std::vector<Parameter> parameters);
 
   const PeerOptions& options_;
   const Progress* progress_;

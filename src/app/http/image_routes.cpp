@@ -408,9 +408,12 @@ Reply list_listings(Call call) {
   const search::CatalogueQuery query{
       .publisher = read_publisher(call.parameters, "publisher").value_or(call.site.node.publisher().id()),
       .name = call.parameters.text("name"),
+      .name_tag = call.parameters.parsed("name_tag", "16 hexadecimal digits", search::from_hex<search::layout::Tag>),
       .after = call.parameters.text("after").value_or(""),
       .limit = call.parameters.integer("limit", 1, kMost).value_or(kMost),
-      .items = call.parameters.flag("removed") ? Items::removals : Items::listings,
+      .items = call.parameters.flag("removed")     ? Items::removals
+               : call.parameters.flag("withdrawn") ? Items::withdrawals
+                                                   : Items::listings,
       .finds_lost = true};
   if (call.parameters.failure()) {
     co_return *call.parameters.failure();
@@ -429,6 +432,9 @@ Reply list_listings(Call call) {
     Json& object = listings.emplace_back();
     object["id"] = item.id.text();
     add_label(object, item.label);
+    if (query.items == Items::removals) {
+      object["name_tag"] = search::to_hex(bytes_of(item.name));
+    }
     if (item.label.thumbnail_withdrawn) {
       object["thumbnail_withdrawn"] = true;
     }

@@ -41,13 +41,19 @@ struct Cursor {
 };
 static_assert(layout::kCatalogueShards == 256);
 
+bool are_live(Items items) { return items == Items::listings || items == Items::withdrawals; }
+
 // Nothing for an entry that is not wanted, or an intent that is closed.
-std::optional<std::string> label_to_show(storage::DiskStore& store, const dht::Entry& entry, bool removals) {
-  if (removals) {
+std::optional<std::string> label_to_show(storage::DiskStore& store, const dht::Entry& entry,
+                                         const wire::CatalogueQuestion& question) {
+  if (question.removals()) {
     return listed_label(entry.value) ? std::nullopt : std::optional(std::string());
   }
   if (!entry.name.starts_with(layout::kIntentKind)) {
-    return listed_label(entry.value);
+    const std::optional<std::string> label = listed_label(entry.value);
+    const bool is_wanted =
+        !question.withdrawals() || (label && layout::parse_label(*label).value_or(Label()).thumbnail_withdrawn);
+    return is_wanted ? label : std::nullopt;
   }
   // Only a removal closes it. A live entry may be at this holder alone, and missing from the one that is read next.
   const std::optional<storage::StoredValue> listed = store.get(entry.key, layout::catalogue_name_of_intent(entry.name));
@@ -67,7 +73,7 @@ wire::CatalogueAnswer read_shard(storage::DiskStore& store, dht::Key key, const 
     if (!entry.name.starts_with(question.prefix())) {
       return false;
     }
-    if (const std::optional<std::string> label = label_to_show(store, entry, question.removals())) {
+    if (const std::optional<std::string> label = label_to_show(store, entry, question)) {
       wire::CatalogueAnswer::Item& item = *answer.add_items();
       item.set_entry_name(std::string(entry.name));
       item.set_label(std::string(*label));
@@ -93,8 +99,9 @@ void take_items(const wire::CatalogueAnswer& answer, size_t shard, const Catalog
     std::optional<Label> label = layout::parse_label(item.label());
     if (id && label && (!query.name || query.items != Items::listings || *query.name == label->name)) {
       const dht::Version version{item.version()};
-      page.items.push_back(
-          {*id, std::move(*label), version, is_without_record(version) && query.items == Items::listings});
+      page.items.push_back({*id, std::move(*label), version, is_without_record(version) && are_live(query.items),
+
+                            ByteReader(std::string_view(item.entry_name()).substr(1)).read<layout::Tag>()});
     }
     page.bytes += item.label().size();
     if (page.items.size() == query.limit || page.bytes >= kMaxPageBytes) {
@@ -155,8 +162,7 @@ CatalogueReader::CatalogueReader(Clock& clock, dht::Dht& dht, storage::DiskStore
 
 Task<Outcome<CataloguePage>> CatalogueReader::list(CatalogueQuery query, Time deadline) {
   // A page that is cut short by its deadline must leave time for the records.
-  const bool finds_lost =
-      query.finds_lost && query.items == Items::listings && dht_.directory().routes().knows_later_era();
+  const bool finds_lost = query.finds_lost && are_live(query.items) && dht_.directory().routes().knows_later_era();
   Outcome<CataloguePage> page =
       co_await read_page(query, finds_lost ? deadline - ((deadline - clock_.now()) / 2) : deadline);
   while (page && page->partial && query.items == Items::open_intents) {
@@ -180,19 +186,22 @@ Task<Outcome<CataloguePage>> CatalogueReader::read_page(CatalogueQuery query, Ti
   if (query.limit == 0 || query.limit > CatalogueQuery::kMaxItems) {
     co_return Failure{Failure::Kind::bad_request, fmt::format("limit must be from 1 to {}", CatalogueQuery::kMaxItems)};
   }
-  if (query.name && query.name->empty()) {
-    co_return Failure{Failure::Kind::bad_request, "the name is empty; listings without a name are known by their id"};
-  }
   if (!query.name && query.items == Items::open_intents) {
     co_return bad_request("intents are read by name");
   }
-  const auto slot = layout::Slot::of(query.publisher, query.name.value_or(""));
-  const size_t first_shard = query.name ? layout::catalogue_shard(slot.name) : cursor->shard;
-  const size_t end_shard = query.name ? first_shard + 1 : layout::kCatalogueShards;
+  auto slot = layout::Slot::of(query.publisher, query.name.value_or(""));
+  slot.name = query.name_tag.value_or(slot.name);
+  const bool has_name = query.name || query.name_tag;
+  if (has_name && slot.name == layout::tag_of("")) {
+    co_return Failure{Failure::Kind::bad_request, "the name is empty; listings without a name are known by their id"};
+  }
+  const size_t first_shard = has_name ? layout::catalogue_shard(slot.name) : cursor->shard;
+  const size_t end_shard = has_name ? first_shard + 1 : layout::kCatalogueShards;
   wire::CatalogueQuestion question;
   const char kind = query.items == Items::open_intents ? layout::kIntentKind : layout::kCatalogueKind;
-  question.set_prefix(query.name ? layout::catalogue_prefix(kind, slot.name) : std::string(1, kind));
+  question.set_prefix(has_name ? layout::catalogue_prefix(kind, slot.name) : std::string(1, kind));
   question.set_removals(query.items == Items::removals);
+  question.set_withdrawals(query.items == Items::withdrawals);
   question.set_after(cursor->entry_name.data(), cursor->entry_name.size());
 
   std::vector<std::optional<wire::CatalogueAnswer>> answers;

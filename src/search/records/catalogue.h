@@ -24,6 +24,7 @@ struct CatalogueItem {
   // A recovery has lost its record, or set that back to before this version: see CatalogueQuery::finds_lost. Or a
   // restore has brought only its texts.
   bool lost = false;
+  layout::Tag name{};
 };
 
 struct CataloguePage {
@@ -41,18 +42,22 @@ struct CataloguePage {
 
 struct CatalogueQuery {
   static constexpr size_t kMaxItems = 1000;
-  // All but listings have empty labels, and intents need a name.
+  // Intents and removals have empty labels, and intents need a name.
   enum class Items : uint8_t {
     listings,
     // Publishes that have begun and have not been removed. Writes go by these, so they are never partial.
     open_intents,
     // Listings that were removed or replaced.
     removals,
+    // Listings whose thumbnail is withdrawn.
+    withdrawals,
   };
 
   PublisherId publisher{};
   // Only the listings with exactly this name, which must not be empty.
   std::optional<std::string> name;
+  // In place of that, since an ended listing's name is forgotten.
+  std::optional<layout::Tag> name_tag;
   std::string after;
   // From 1 to kMaxItems. A page may have fewer and still not be the last.
   size_t limit = kMaxItems;

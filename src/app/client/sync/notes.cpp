@@ -9,10 +9,12 @@ namespace {
 
 constexpr const char* kListingKind = "listing";
 constexpr const char* kLookKind = "look";
+constexpr const char* kRunKind = "sync";
+constexpr const char* kRunKey = "last run";
 constexpr size_t kNotesAtOnce = 128;
 constexpr size_t kDigitsOfId = 2 * sizeof(ImageId);
 
-Json item_of(const char* kind, std::string key, std::string_view value) {
+Json item_of(const std::string& kind, std::string key, std::string_view value) {
   return {{"kind", kind}, {"key", std::move(key)}, {"value", to_base64(value)}};
 }
 
@@ -20,8 +22,8 @@ std::string text_of(Key key) { return key.image.text() + search::to_hex(bytes_of
 
 std::string value_of(const Json& item) { return from_base64(item.at("value").get<std::string>()).value(); }
 
-Json read_page(PeerClient& peer, const char* kind, const Parameter& where) {
-  return peer.call({.target = with_parameters("/v1/notes", {{"kind", std::string(kind)}, where})}, "notes");
+Json read_page(PeerClient& peer, const std::string& kind, const Parameter& where) {
+  return peer.call({.target = with_parameters("/v1/notes", {{"kind", kind}, where})}, "notes");
 }
 
 std::optional<Note> note_in(const Json& item) {
@@ -48,22 +50,42 @@ std::optional<Note> note_in(const Json& item) {
   return note;
 }
 
-}  // namespace
+std::string kind_of_index(Collection collection) { return "listings of " + search::to_hex(bytes_of(collection)); }
 
-void read_notes(PeerClient& peer, Holdings& into) {
+void for_each_note(PeerClient& peer, const std::string& kind, const std::function<void(Key, const Json&)>& visit) {
   std::string after;
   do {
-    const Json page = read_page(peer, kListingKind, {"after", after});
+    const Json page = read_page(peer, kind, {"after", after});
     for (const Json& item : page.at("notes")) {
       const std::string key = item.at("key");
       const std::optional<ImageId> image = ImageId::parse(key.substr(0, kDigitsOfId));
-      const std::optional<NameTag> name = image ? search::from_hex<NameTag>(key.substr(kDigitsOfId)) : std::nullopt;
-      if (const std::optional<Note> note = note_in(item); name && note) {
-        into.note({*name, *image}, *note);
+      if (const auto name = image ? search::from_hex<NameTag>(key.substr(kDigitsOfId)) : std::nullopt) {
+        visit({*name, *image}, item);
       }
     }
     after = page.at("next");
   } while (!after.empty());
+}
+
+}  // namespace
+
+void read_notes(PeerClient& peer, Holdings& into) {
+  for_each_note(peer, kListingKind, [&](Key key, const Json& item) {
+    if (const std::optional<Note> note = note_in(item)) {
+      into.note(key, *note);
+    }
+  });
+}
+
+std::vector<Key> read_index(PeerClient& peer, Collection collection) {
+  std::vector<Key> keys;
+  for_each_note(peer, kind_of_index(collection), [&](Key key, const Json&) { keys.push_back(key); });
+  return keys;
+}
+
+uint64_t read_run_number(PeerClient& peer) {
+  const Json notes = read_page(peer, kRunKind, {"key", std::string(kRunKey)}).at("notes");
+  return notes.empty() ? 0 : ByteReader(value_of(notes.front())).read<uint64_t>();
 }
 
 std::optional<Note> read_note(PeerClient& peer, Key key) {
@@ -107,6 +129,10 @@ void NoteBatch::add(Key key, const Note& note) {
   }
   notes_.push_back(item_of(kListingKind, text_of(key), encoded.SerializeAsString()));
 }
+
+void NoteBatch::add(Key key, Collection index) { notes_.push_back(item_of(kind_of_index(index), text_of(key), "1")); }
+
+void NoteBatch::add_run_number(uint64_t number) { notes_.push_back(item_of(kRunKind, kRunKey, bytes_of(number))); }
 
 void NoteBatch::add(ImageId image, const Look& look) {
   wire::Look encoded;

@@ -7,15 +7,24 @@
 
 namespace mosaic::app::client::sync {
 
+// Its index has the notes of removed pictures, which no catalogue need lead to.
+inline constexpr Collection kKeptOut{};
+
 void read_notes(PeerClient& peer, Holdings& into);
+// The keys of all notes that the collection has ever had.
+std::vector<Key> read_index(PeerClient& peer, Collection collection);
 std::optional<Note> read_note(PeerClient& peer, Key key);
 void save_note(PeerClient& peer, Key key, const Note& note);
+// The highest that a note may have as its `since`.
+uint64_t read_run_number(PeerClient& peer);
 std::optional<Look> read_look(PeerClient& peer, ImageId image);
 
 class NoteBatch {
  public:
   void add(Key key, const Note& note);
+  void add(Key key, Collection index);
   void add(ImageId image, const Look& look);
+  void add_run_number(uint64_t number);
   // Leaves the batch empty. If it throws, any of them may have been saved.
   void save(PeerClient& peer);
 

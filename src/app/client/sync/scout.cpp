@@ -66,6 +66,10 @@ Scout::Scout(Selection& selection, const Run& run, const Holdings& holdings, Sur
 bool Scout::explore(BatchWorker& worker, size_t position) {
   File& file = selection_.files[position];
   const FileContents& contents = readings_[position].contents = reader_.recall(selection_.inputs[position]);
+  survey_.read_name(worker.peer, tag_of(file.name));
+  for (const FileContents::Page& page : contents.pages) {
+    survey_.read_record(worker.peer, page.id);
+  }
   if (contents.pages.empty() ||
       !std::ranges::all_of(contents.pages, [&](const auto& page) { return survey_.has_look_of(page.id); })) {
     read(worker, position);
@@ -76,7 +80,13 @@ bool Scout::explore(BatchWorker& worker, size_t position) {
     survey_.read_record(worker.peer, page.id);
   }
   if (selection_.is_one_file()) {
-    selection_.rejoin_folder(survey_.holdings());
+    selection_.rejoin_folder([&](NameTag name) {
+      survey_.read_name(worker.peer, name);
+      for (const Page& page : file.pages) {
+        survey_.read_note(worker.peer, {name, page.id});
+      }
+      return survey_.named(name);
+    });
   }
 
   const NameTag name = tag_of(file.name);
@@ -85,6 +95,7 @@ bool Scout::explore(BatchWorker& worker, size_t position) {
   bool has_new_page = false;
   bool has_lookalike = false;
   for (const Page& page : file.pages) {
+    survey_.read_note(worker.peer, {name, page.id});
     const std::vector<Entry> entries = survey_.of(page.id);
     is_known |= std::ranges::any_of(entries, &Entry::was_listed);
     has_unlisted_page |= !survey_.at({name, page.id}).live;

@@ -295,7 +295,7 @@ void Selection::note_shared_names() {
   }
 }
 
-void Selection::rejoin_folder(const Holdings& holdings) {
+void Selection::rejoin_folder(const std::function<std::vector<Entry>(NameTag)>& entries_named) {
   File& file = files.front();
   if (!options_.folder.empty() || !options_.label.name.empty() || folders.front().empty()) {
     return;
@@ -309,11 +309,11 @@ void Selection::rejoin_folder(const Holdings& holdings) {
     below = below.empty() ? path.filename() : path.filename() / below;
     const Collection collection = collection_of(resolved(path.parent_path()), naming_);
     const std::string name = is_named_by_path ? prefixed(below) : file.name;
-    for (const Entry* entry : holdings.named(tag_of(name))) {
-      const std::pair claim(entry->is_live(), entry->note ? entry->note->since : 0);
-      const bool is_own = entry->note
-                              ? entry->note->collection == collection
-                              : is_named_by_path && std::ranges::count(file.pages, entry->key.image, &Page::id) > 0;
+    for (const Entry& entry : entries_named(tag_of(name))) {
+      const std::pair claim(entry.is_live(), entry.note ? entry.note->since : 0);
+      const bool is_own = entry.note
+                              ? entry.note->collection == collection
+                              : is_named_by_path && std::ranges::count(file.pages, entry.key.image, &Page::id) > 0;
       if (is_own && (!best || claim > *best)) {
         best = claim;
         file.name = name;

@@ -25,7 +25,7 @@ class Selection {
   Link link_to(const std::string& url) const;
   bool is_one_file() const { return is_one_file_; }
   // Such a file keeps the name and the collection that a sync of a folder above it gave it. REQUIRES: its pages.
-  void rejoin_folder(const Holdings& holdings);
+  void rejoin_folder(const std::function<std::vector<Entry>(NameTag)>& entries_named);
   // Those that have no pages by now.
   void note_unread_files();
   bool may_be_of_unread_file(const Entry& entry) const;

@@ -34,23 +34,44 @@ bool save_unless_overtaken(PeerClient& peer, const ClientRequest& request) {
   }
 }
 
-void Sender::send_notes(std::span<const Write> notes) {
+void Sender::send_notes(std::span<const Write> writes) {
   NoteBatch batch;
-  bool has_listing_already = false;
-  for (const Write& write : notes) {
-    if (!survey_.has_look_of(write.key.image)) {
+  bool must_go_first = false;
+  bool has_any = false;
+  for (const Write& write : writes) {
+    const Entry entry = survey_.at(write.key);
+    const bool is_note = write.kind == Write::Kind::note;
+    const bool lacks_look = is_note && !survey_.has_look_of(write.key.image);
+    const bool has_new_claims = is_note && (!entry.note || entry.note->claims != write.note.claims);
+    const bool is_kept_out = has_new_claims && std::ranges::any_of(survey_.of(write.key.image), &Entry::is_removed);
+    // A sync that broke off may have saved its note alone.
+    const bool is_new = write.kind == Write::Kind::put && !entry.live;
+    if (lacks_look) {
       batch.add(write.key.image, scout_.look_of(worker_, position_, write.key.image));
-      has_listing_already |= survey_.at(write.key).was_listed();
+    }
+    if (has_new_claims || is_new) {
+      for (const Note note = is_note ? write.note : entry.note.value_or(Note()); const Claim& claim : note.claims) {
+        batch.add(write.key, claim.collection);
+      }
+    }
+    if (is_kept_out) {
+      batch.add(write.key, kKeptOut);
+    }
+    must_go_first |= is_kept_out || ((lacks_look || has_new_claims) && entry.was_listed());
+    has_any |= is_note || is_new;
+  }
+  // A note with a listing promises those, and one request may save any without the others.
+  if (must_go_first) {
+    survey_.save(worker_.peer, batch);
+  }
+  for (const Write& write : writes) {
+    if (write.kind == Write::Kind::note) {
+      batch.add(write.key, write.note);
     }
   }
-  // A note with a listing promises a look, and one request may save either without the other.
-  if (has_listing_already) {
-    batch.save(worker_.peer);
+  if (has_any) {
+    survey_.save(worker_.peer, batch);
   }
-  for (const Write& write : notes) {
-    batch.add(write.key, write.note);
-  }
-  batch.save(worker_.peer);
 }
 
 bool Sender::send(const Write& write, bool takes_name) {

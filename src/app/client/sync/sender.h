@@ -13,10 +13,11 @@ bool save_unless_overtaken(PeerClient& peer, const ClientRequest& request);
 // One file's requests. They throw as PeerClient does.
 class Sender {
  public:
-  Sender(BatchWorker& worker, const Survey& survey, Scout& scout, const Run& run, size_t position, const File& file)
+  Sender(BatchWorker& worker, Survey& survey, Scout& scout, const Run& run, size_t position, const File& file)
       : worker_(worker), survey_(survey), scout_(scout), run_(run), position_(position), file_(file) {}
 
-  void send_notes(std::span<const Write> notes);
+  // Those among the writes, and all that must be saved with them.
+  void send_notes(std::span<const Write> writes);
   // For any other write. Returns false, and changes nothing, if the listing is no longer what the survey says.
   // With `takes_name`, a put also ends whatever has been given its name since.
   bool send(const Write& write, bool takes_name);
@@ -26,7 +27,7 @@ class Sender {
   std::vector<Parameter> label_parameters(const Write& write) const;
 
   BatchWorker& worker_;
-  const Survey& survey_;
+  Survey& survey_;
   Scout& scout_;
   const Run& run_;
   const size_t position_;

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "app/client/label_change.h"
-#include "app/client/sync/notes.h"
 #include "search/hex.h"
 
 namespace mosaic::app::client::sync {
@@ -11,6 +10,10 @@ namespace {
 
 // Stands for the names that an image never had, when it is removed under all.
 constexpr NameTag kEveryName{};
+// Reading one by its key takes as long as reading so many with the whole catalogue.
+constexpr size_t kListingsForAKey = 8;
+// They are read sooner than a catalogue's first page.
+constexpr size_t kFewKeys = 100;
 
 Listing listing_of(const Json& item, Listing::State state) {
   Listing listing{.name = item.at("name"), .is_withdrawn = item.value("thumbnail_withdrawn", false), .state = state};
@@ -28,29 +31,110 @@ std::vector<Entry> copies_of(const Entries& entries) {
 
 ImageId id_of(const Json& item) { return ImageId::parse(item.at("id").get<std::string>()).value(); }
 
+NameTag name_of(const Json& item) {
+  return item.contains("name_tag") ? search::from_hex<NameTag>(item["name_tag"].get<std::string>()).value()
+                                   : tag_of(item.at("name").get<std::string>());
+}
+
 }  // namespace
 
-void Survey::read_catalogue(PeerClient& peer) {
+bool Survey::read_listings(PeerClient& peer, size_t most) {
   const std::lock_guard lock(mutex_);
-  for (const Json& item : peer.listings("")) {
-    const Listing listing = listing_of(item, item.value("lost", false) ? Listing::State::lost : Listing::State::saved);
-    holdings_.put({tag_of(listing.name), id_of(item)}, listing);
-    first_names_.insert(tag_of(listing.name));
-    first_images_.insert(id_of(item));
+  const Json listings = peer.all_pages({}, most);
+  if (listings.is_null()) {
+    return false;
   }
+  std::for_each(listings.begin(), listings.end(), std::bind_front(&Survey::take_listing, this));
+  return true;
+}
+
+bool Survey::read_whole(PeerClient& peer, size_t most) {
+  if (!read_listings(peer, most)) {
+    return false;
+  }
+  const std::lock_guard lock(mutex_);
   // They are written first and read last, so another sync's new listing is never seen without its note.
   read_notes(peer, holdings_);
+  for (const auto& [key, entry] : holdings_.all()) {
+    run_number_ = std::max(run_number_, entry.note ? entry.note->since + 1 : 0);
+  }
+  return true;
+}
+
+void Survey::read_near(Workers& workers, const std::set<Collection>& collections, size_t files) {
+  PeerClient peer(workers.options());
+  if (files >= kFewKeys && read_whole(peer, files * kListingsForAKey)) {
+    return;
+  }
+  run_number_ = read_run_number(peer) + 1;
+  std::vector<Key> keys = read_index(peer, kKeptOut);
+  for (const Collection collection : collections) {
+    std::ranges::copy(read_index(peer, collection), std::back_inserter(keys));
+  }
+  removed_ = peer.all_pages({{"removed", true}});
+  for (const Json& items : {*removed_, peer.all_pages({{"withdrawn", true}})}) {
+    for (const Json& item : items) {
+      keys.push_back({name_of(item), id_of(item)});
+    }
+  }
+  if (keys.size() >= kFewKeys + (2 * files) && read_whole(peer, keys.size() * kListingsForAKey)) {
+    return;
+  }
+  reads_on_demand_ = true;
+  workers.for_each(keys.size(), [&](BatchWorker& worker, size_t n) {
+    read_name(worker.peer, keys[n].name);
+    read_note(worker.peer, keys[n]);
+  });
+}
+
+// What a record or this sync's own write has said stands.
+void Survey::take_listing(const Json& item) {
+  const Key key{name_of(item), id_of(item)};
+  if (!holdings_.at(key).was_listed()) {
+    const bool is_lost = item.value("lost", false) || records_.contains(key.image);
+    holdings_.put(key, listing_of(item, is_lost ? Listing::State::lost : Listing::State::saved));
+    first_names_.insert(key.name);
+    first_images_.insert(key.image);
+  }
+}
+
+void Survey::read_name(PeerClient& peer, NameTag name) {
+  if (const std::lock_guard lock(mutex_); !reads_on_demand_ || name == tag_of("") || names_read_.contains(name)) {
+    return;
+  }
+  const Parameter tag("name_tag", search::to_hex(bytes_of(name)));
+  const Json listings = peer.all_pages({tag});
+  for (const Json& item : listings) {
+    read_note(peer, {name, id_of(item)});
+  }
+  const std::lock_guard lock(mutex_);
+  std::for_each(listings.begin(), listings.end(), std::bind_front(&Survey::take_listing, this));
+  names_read_.insert(name);
+}
+
+void Survey::read_note(PeerClient& peer, Key key) {
+  if (const std::lock_guard lock(mutex_); !reads_on_demand_ || notes_read_.contains(key)) {
+    return;
+  }
+  const std::optional<Note> note = sync::read_note(peer, key);
+  const std::lock_guard lock(mutex_);
+  if (notes_read_.insert(key).second && note && !holdings_.at(key).note) {
+    holdings_.note(key, *note);
+  }
 }
 
 void Survey::read_record(PeerClient& peer, ImageId image) {
-  std::unique_lock lock(mutex_);
-  if (records_.contains(image)) {
+  if (const std::lock_guard lock(mutex_); records_.contains(image)) {
     return;
   }
-  lock.unlock();
   const Json record = peer.own_record(image.text());
-  lock.lock();
-  if (!records_.contains(image)) {
+  for (const char* part : {"listings", "ended"}) {
+    for (const Json& item : record.at(part)) {
+      read_name(peer, name_of(item));
+      read_note(peer, {name_of(item), image});
+    }
+  }
+  if (const std::lock_guard lock(mutex_); !records_.contains(image)) {
     merge(image, record);
   }
 }
@@ -59,6 +143,16 @@ void Survey::read_record_again(PeerClient& peer, ImageId image) {
   const Json record = peer.own_record(image.text());
   const std::lock_guard lock(mutex_);
   merge(image, record);
+}
+
+void Survey::save(PeerClient& peer, NoteBatch& notes) {
+  if (const std::lock_guard lock(first_batch_); !is_run_number_saved_) {
+    // A later run may have overtaken this one.
+    notes.add_run_number(std::max(run_number_, read_run_number(peer)));
+    notes.save(peer);
+    is_run_number_saved_ = true;
+  }
+  notes.save(peer);
 }
 
 void Survey::merge(ImageId image, const Json& record) {
@@ -81,7 +175,7 @@ void Survey::merge(ImageId image, const Json& record) {
     names.insert(key.name);
   }
   for (const Json& item : record.at("ended")) {
-    const Key key{search::from_hex<NameTag>(item.at("name_tag").get<std::string>()).value(), image};
+    const Key key{name_of(item), image};
     holdings_.end(key, item.at("replaced") == true ? Ending::replaced : Ending::removed);
     versions_[key] = item.at("version");
     names.insert(key.name);
@@ -105,7 +199,8 @@ void Survey::merge(ImageId image, const Json& record) {
 }
 
 void Survey::read_endings(PeerClient& peer, const File& file) {
-  for (const Json& item : file.name.empty() ? Json::array() : peer.removed_listings(file.name)) {
+  for (const Json& item :
+       file.name.empty() ? Json::array() : peer.all_pages({{"name", file.name}, {"removed", true}})) {
     const Key key{tag_of(file.name), id_of(item)};
     if (at(key).note && !may_be_earlier_image(at(key), file)) {
       continue;
@@ -119,7 +214,7 @@ void Survey::read_endings(PeerClient& peer, const File& file) {
 }
 
 bool Survey::has_unnoted_wishes(PeerClient& peer) {
-  const Json removed = peer.removed_listings("");
+  const Json removed = removed_ ? *removed_ : peer.all_pages({{"removed", true}});
   const std::lock_guard lock(mutex_);
   const auto is_unnoted = [&](ImageId image) {
     return std::ranges::none_of(holdings_.of(image), [](const Entry* entry) { return entry->note.has_value(); });

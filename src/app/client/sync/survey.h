@@ -4,8 +4,9 @@
 
 #include <mutex>
 
-#include "app/client/peer_client.h"
+#include "app/client/sync/notes.h"
 #include "app/client/sync/plan.h"
+#include "app/client/workers.h"
 
 namespace mosaic::app::client::sync {
 
@@ -13,8 +14,15 @@ namespace mosaic::app::client::sync {
 class Survey {
  public:
   // The whole catalogue, and then all notes, which alone need the token. It comes first.
-  void read_catalogue(PeerClient& peer);
-  // Unless it has been read.
+  void read_catalogue(PeerClient& peer) { read_whole(peer, SIZE_MAX); }
+  // Without the notes. False, and it takes none, if there are more than `most`.
+  bool read_listings(PeerClient& peer, size_t most);
+  // In place of those, at a cost that follows the input: the listings of these collections, and all that have ended or
+  // lost their thumbnail. The calls below then read what else they lead to.
+  void read_near(Workers& workers, const std::set<Collection>& collections, size_t files);
+  // These three do nothing the second time.
+  void read_name(PeerClient& peer, NameTag name);
+  void read_note(PeerClient& peer, Key key);
   void read_record(PeerClient& peer, ImageId image);
   void read_record_again(PeerClient& peer, ImageId image);
   // The listings of the file's name that have ended, but for namesakes from elsewhere.
@@ -22,6 +30,10 @@ class Survey {
   // Whether an image was removed or lost its thumbnail, and no sync has noted its look.
   bool has_unnoted_wishes(PeerClient& peer);
 
+  // Above that of every note.
+  uint64_t run_number() const { return run_number_; }
+  // The first batch also takes that number, and all others wait for it.
+  void save(PeerClient& peer, NoteBatch& notes);
   void note_saved(const Write& write);
   // Version 0.4.0 kept no note of a withdrawal, so a picture's listing without a thumbnail counts as withdrawn.
   void note_picture(ImageId image);
@@ -39,13 +51,23 @@ class Survey {
   std::string version_of(Key key) const;
 
  private:
+  bool read_whole(PeerClient& peer, size_t most);
+  // REQUIRES: the lock is held.
+  void take_listing(const Json& item);
   void merge(ImageId image, const Json& record);
 
+  bool reads_on_demand_ = false;
+  uint64_t run_number_ = 1;
+  std::mutex first_batch_;
+  bool is_run_number_saved_ = false;
   mutable std::mutex mutex_;
   Holdings holdings_;
   std::map<Key, std::string> versions_;
   // For each record that has been read, the version of its removal under all names.
   std::map<ImageId, std::string> records_;
+  std::set<NameTag> names_read_;
+  std::set<Key> notes_read_;
+  std::optional<Json> removed_;
   std::set<NameTag> first_names_;
   std::set<ImageId> first_images_;
   std::set<Key> without_thumbnail_;

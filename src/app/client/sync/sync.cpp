@@ -34,7 +34,6 @@ class Sync {
              .takes_over = options.takes_over,
              .is_alone = selection.is_one_file(),
              .earlier_scans = options.earlier_scans,
-             .number = 1,
              .is_of_unread_file = [&selection](const Entry& entry) { return selection.may_be_of_unread_file(entry); }},
         progress_(selection.files.size()) {}
 
@@ -57,23 +56,38 @@ class Sync {
     std::vector<ImageId> overtaken;
   };
 
+  // Those whose listings matter under any name: as orphans, or as rivals for a rescan.
+  std::set<Collection> collections_to_survey() const {
+    std::set<Collection> collections;
+    for (const auto& [collection, folder] : selection_.whole_folders()) {
+      collections.insert(collection);
+    }
+    if (run_.replace && !run_.is_vouched_for()) {
+      std::ranges::transform(selection_.files, std::inserter(collections, collections.end()), &File::collection);
+    }
+    return collections;
+  }
+
   void begin() {
     PeerClient peer(workers_.options());
     try {
-      survey_.read_catalogue(peer);
+      // Any listing may be an earlier scan that is to lose its thumbnail.
+      if (options_.no_thumbnails) {
+        survey_.read_catalogue(peer);
+      } else {
+        survey_.read_near(workers_, collections_to_survey(), selection_.files.size());
+      }
     } catch (const CommandError& error) {
       if (!options_.dry_run || options_.deletes || error.code != "unauthorized") {
         throw;
       }
       fmt::print(stderr, "note: without the peer's token, the plan leaves out what follows from renames and rescans\n");
+      survey_.read_listings(peer, SIZE_MAX);
       lacks_notes_ = true;
       looks_.fetch_nothing();
     }
-    const Holdings holdings = survey_.holdings();
-    for (const auto& [key, entry] : holdings.all()) {
-      run_.number = std::max(run_.number, entry.note ? entry.note->since + 1 : 0);
-    }
-    scout_.emplace(selection_, run_, holdings, survey_, looks_, workers_);
+    run_.number = survey_.run_number();
+    scout_.emplace(selection_, run_, survey_.holdings(), survey_, looks_, workers_);
   }
 
   bool explore(BatchWorker& worker, size_t position) {
@@ -231,10 +245,10 @@ class Sync {
     Progress& progress = progress_[position];
     Sender sender(worker, survey_, *scout_, run_, position, file);
     const auto is_note = [](const Write& write) { return write.kind == Write::Kind::note; };
-    const std::span notes(writes.begin(), std::ranges::stable_partition(writes, is_note).begin());
+    std::ranges::stable_partition(writes, is_note);
     try {
       if (!options_.dry_run) {
-        sender.send_notes(notes);
+        sender.send_notes(writes);
       }
       for (const Write& write : writes) {
         if (!options_.dry_run && !is_note(write) && !sender.send(write, takes_name)) {
