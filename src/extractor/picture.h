@@ -20,6 +20,8 @@ struct Wish {
   double pixels = kWorkingPixels;
   // An earlier features version is read with its mistakes, since the ids of listings follow from them.
   uint32_t version = vision::kFeaturesVersion;
+  // Somebody waits for this one picture, so a shorter wait is worth more CPU time.
+  bool is_urgent = false;
 };
 
 struct Picture {

@@ -47,7 +47,7 @@ class Magnifier {
       // With a margin, so that parts of about one size need one reading.
       pixels_ = std::min({2 * wanted, static_cast<double>(best_.width) * best_.height, kMostDetailPixels});
       try {
-        best_ = file_.read({.page = page_, .pixels = pixels_});
+        best_ = file_.read({.page = page_, .pixels = pixels_, .is_urgent = true});
       } catch (const Refused&) {
         // The file could be read for publishing, so it can be searched for, with the detail that there is.
         pixels_ = kMostDetailPixels;

@@ -8,6 +8,7 @@
 #include "extractor/formats/plain_heic.h"
 #include "extractor/insets.h"
 #include "extractor/panels.h"
+#include "extractor/refused.h"
 #include "extractor/thumbnail.h"
 #include "tests/extractor/heic_files.h"
 #include "tests/extractor/scan_comparison.h"
@@ -110,6 +111,29 @@ TEST_F(SamePixels, InEveryJpegScanThatIsCalledFlawless) {
         file[draw() % file.size()] = static_cast<char>(trial % 3 == 0 ? 0xFF : draw());
         EXPECT_NE(compare_scan_with_libjpeg(file), ScanVerdict::different) << format << ", trial " << trial;
       }
+    }
+  }
+}
+
+// On fewer than three cores both are read in the same way.
+TEST_F(SamePixels, FromALargeJpegWhetherOrNotItIsUrgent) {
+  std::mt19937 draw(1);
+  const cv::Mat pixels = noise(1403, 1011, 3);
+  const auto read = [](const std::string& file, Wish wish) {
+    try {
+      return read_jpeg(file, wish).rgba;
+    } catch (const Refused&) {
+      return cv::Mat(1, 1, CV_8UC4, cv::Scalar());
+    }
+  };
+  for (const char* format : {".jpg[Q=85]", ".jpg[Q=90,optimize_coding]", ".jpg[Q=85,restart_interval=7]"}) {
+    const std::string sound = saved_as(view_of(pixels.data, pixels.cols, pixels.rows, 3), format);
+    for (const double area : {4e3, 2e4, 8e4, 3e5}) {
+      const cv::Mat expected = read_jpeg(sound, {.pixels = area}).rgba;
+      EXPECT_TRUE(are_equal(read(sound, {.pixels = area, .is_urgent = true}), expected)) << format << area;
+      std::string file = sound;
+      std::fill_n(&file[draw() % (file.size() - 200)], draw() % 200, 0);
+      EXPECT_TRUE(are_equal(read(file, {.pixels = area, .is_urgent = true}), read(file, {.pixels = area})));
     }
   }
 }
