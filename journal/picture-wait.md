@@ -106,3 +106,45 @@ The reduction copies libvips 8.14's tiles, whose rounding settles ties, so tests
 - The process that waits for the first picture could be forked before `mosaic` had set the extractor's memory limit, and so had none. The small extractor starts fast enough to win that race on a busy machine.
   An existing test failed once, and fails always if `prlimit` is delayed. The first fork now waits for the first request.
 - A HEIC whose colour is halved only across, turned by a quarter, was converted as if it were not turned. That gave wrong pixels, and wrote past a buffer. libvips cannot write such a file, so no test had one.
+
+## A second pass at large JPEGs
+
+A profile of publishing 69 phone photographs of 10 megapixels gave 62 ms in the extractor and about 7 in the peers and the command. The target of 25 a second allows 40 ms in all.
+
+| ms of CPU, on a busy machine | before | floor | |
+| --- | --- | --- | --- |
+| Huffman decoding | 17 | 6 | a lookup of 8 cycles for two or three symbols, and a wrong branch for each of 300,000 blocks |
+| the kernel clears 26 MB for the new process | 9 | 1 | the floor was measured by faulting in 24 MB that had just been freed |
+| resizing | 8 | 2 | |
+| libjpeg's transform and colours | 8 | 3 | its rounding is part of the ids |
+| SIFT, the thumbnail and the rest of the kernel | 20 | 9 | |
+
+The other floors are estimates. So the target lies at about half of the roofline's speed, and needs gains in every row. We took two rows, and added cores for searches.
+
+| decoding and resizing 16 phone photographs; medians of 3 to 5 turns on busy cores | before | after |
+| --- | --- | --- |
+| rows are kept as bytes, and four taps share a vector | 27.0 ms | 24.8 |
+| **groups:** one lookup gives two whole symbols and a third one's code | 24.8 | 22.0 |
+| **stripes,** on three cores | 24.3 | 16.0, for 40% more CPU |
+
+- The first groups were a fifth *slower*. The compiler had turned a coefficient's sign into a branch, which is wrong half the time. `__builtin_unpredictable` mended it.
+- We also guessed that loads waited for the stores before them, and moved all loads first. That gained nothing: 23.9 ms against 22.0.
+- Sums of whole values and weights in 4096ths are exact in floats, so their order is free. Translucent pictures keep theirs.
+- The earlier second thread failed while passing coefficients between cores. Stripes pass only a position. A thread skims its stripe under a lock, which finds where the next one starts, and then
+  decodes it with a libjpeg of its own. The skim is extra work, so only searches use stripes, and publishes do not.
+
+`bench/picture_wait.py` then ran in turn with the release, on four cores of an idle EPYC. The 17 wallpapers were enlarged and given noise, to 2.8 MB each, and were not used in tuning.
+
+| median (range) of three turns | release | without stripes | now | ratio |
+| --- | --- | --- | --- | --- |
+| 12 MP JPEG over HTTP, ms | 185 (180 to 196) | 61 (51 to 62) | 55 (47 to 56) | 0.29 |
+| by `mosaic search` | 227 (224 to 227) | 63 (52 to 68) | 54 (46 to 57) | 0.24 |
+| small JPEG over HTTP | 73 (64 to 80) | 26 | 26 (23 to 26) | **0.35** |
+| by `mosaic search` | 116 (97 to 121) | 35 | 36 (34 to 36) | 0.31 |
+| 12 MP publishes a second and a core, of 136 | 5.2 (4.7 to 6.4) | | **15.6** (13.8 to 16.3) | 3.0 |
+
+This machine and these files were slower than the first table's, so compare ratios. Publishing rose from 2.5 to 3.0 times the release, which is within the turns' spread, and **still misses 25**.
+The small JPEG, which these changes hardly touch, lies at the target's edge: 0.33 there and 0.35 here. The next steps would be to keep three of SIFT's six planes only as a window of rows,
+which halves the pages, and a transform of our own in wider vectors.
+
+`bench/same_bits.py` found no change in 7,168 readings of 1,406 files before stripes, or in 878 readings of 173 files with them. The fuzzer compared groups with libjpeg on 1.1 million inputs.
