@@ -104,6 +104,7 @@ def test_a_file_that_may_only_be_out_of_sight_goes_only_by_force(peer, client, s
     away = (folder / "box").rename("away")
     if trouble == "unmounted":
         (folder / "box").mkdir()
+        (folder / "box/.DS_Store").touch()
     elif trouble == "linked":
         (folder / "box").symlink_to(away.absolute())
     else:

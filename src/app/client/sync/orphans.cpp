@@ -52,13 +52,15 @@ void require_all_files_known(const Selection& selection, const Holdings& holding
   }
 }
 
-// A disk that is not mounted leaves an empty folder, and links to folders are not followed.
+// A disk that is not mounted leaves a folder with hidden files at most, and links to folders are not followed.
 void require_subfolders_read(const std::filesystem::path& folder, const std::filesystem::path& file) {
   namespace fs = std::filesystem;
+  const auto is_hidden = [](const fs::path& entry) { return entry.filename().native().starts_with('.'); };
   fs::path part = folder;
   for (const fs::path& name : file.lexically_relative(fs::absolute(folder).lexically_normal()).parent_path()) {
     part /= name;
-    if (fs::is_symlink(part) || (fs::is_directory(part) && fs::is_empty(part))) {
+    if (fs::is_symlink(part) ||
+        (fs::is_directory(part) && std::ranges::all_of(fs::directory_iterator(part), is_hidden))) {
       refuse(fmt::format("{} is empty or a link, so its disk may only be away. If its files are gone, add --force",
                          part.string()));
     }
