@@ -40,3 +40,15 @@ In `last-two` the two holders are limited to 50 kB a second, to keep the fill fr
 ## A slip
 
 The first version installed the signal handler only once the node existed. A peer that was setting its records aside for `--rejoin` would have ignored SIGTERM until it had finished. A second reading found that before it was merged.
+
+## Trusting its votes after all
+
+The table above rejects that, and it is right for a bare majority. An **heir** is a run whose disk has the mark of the run that the epoch names. It has every vote of that run, but may have forgotten what an earlier heir gave.
+
+So an heir is as good as its predecessor against any quorum of unrestarted voters. Two quorums with heirs must share more voters than can forget, which is two. That makes five of seven or six, and four of five.
+One voter must also be unrestarted, since a full disk keeps its mark while it loses the votes that it could not save. And a run that has closed its store no longer votes, which it used to.
+
+`voting.pml` holds with five voters of which two or three stop, in 1.7 and 9.7 million states, if every old disk is from such a stop. With other old disks too it did not finish in 200 s.
+Our first check had four voters and one old disk, and held even when a closed run voted: at that size any two majorities are enough. The need for an unrestarted voter is by argument, since the search without it did not finish either.
+
+In the simulator, two holders now restart at the moment that the other two die, and the range serves after 12 s. The new runs doubt any silence in their first idle minute, which is much of that.

@@ -56,3 +56,12 @@ The new holder took 190 MB in 11.0 s, or **17.3 MB/s against a target of 20**. S
 - A fill begins gently, so one of under about 60 MB does not average 20 MB/s. It is done within 3 s.
 - A move for balance still has one source at 8 MiB/s, on purpose.
 - A suspended holder's missed batches still come one page at a time.
+
+## Why real peers were slower
+
+Later runs took 37.9 MB/s with the data in memory, and 19.3 and 18.0 on a shared disk. We blamed the wait for a sync after each 4 MB. A trace of another run, at 12.8 MB/s, showed that it never waited.
+
+One delay at a window of 200 kB had ended the quick opening. That needed four windows without a queue to begin again, and on a busy machine some page of each window is 2 ms late. The window took all 14 s to reach 1 MB.
+Delayed pages now count against the clear ones instead of starting the count again, the bar is half of the allowed queue, and two windows are enough.
+
+On the shared disk the fill then took FILLS. In the simulator the thin lines kept 4.3, 4.2, 3.1 and 5.0 MB/s, with a p99 of at most 1.37 times calm.

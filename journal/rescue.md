@@ -34,3 +34,8 @@ Holders copy nothing out unless 60% of a sample of peers answers them. On the sm
 ## Limits
 
 A helper does not pass its copy on. If the holder dies before a copy is done, `recover` gets that part only.
+
+## A race with `recover`
+
+A helper could take its copy after it had told a recovery that it had none. The rebuilt range did not list it, so it set the copy aside as another past, and with two peers that hand-in never ended. A test on real peers failed 6 of 24 runs by that.
+A peer now stores no such copy for 2 minutes after it has answered a recovery. `LastCopyAmongFew.IsNotCopiedOutBehindTheBackOfARecovery` fails without that.

@@ -473,8 +473,9 @@ std::vector<bool> ConfigDraft::deal_votes(size_t count) const {
         return std::ranges::count(voters, slot.peer.*label, label);
       };
       const bool fails_at_night = slot.peer.is_part_time && votes_like_its(&PeerInfo::is_part_time) >= kVoters / 2;
-      const bool makes_majority = count < kVoters ? votes_like_its(&PeerInfo::machine) >= count / 2 :
-          network_.regions >= kRegionsToSpareOne && votes_like_its(&PeerInfo::region) >= kMostVotesInARegion;
+      const bool makes_majority = count < kVoters ? votes_like_its(&PeerInfo::machine) >= count / 2
+                                                  : network_.regions >= kRegionsToSpareOne &&
+                                                        votes_like_its(&PeerInfo::region) >= kMostVotesInARegion;
       const bool core = slot.stays_as_holder() && voting_holders < kHolders;
       return std::tuple(bool{votes[member]}, slot.absence, fails_at_night, makes_majority, !core, slot.holds(),
                         slot.peer.is_part_time, slot.suspended && !slot.votes, votes_like_its(&PeerInfo::machine));

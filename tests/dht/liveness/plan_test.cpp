@@ -28,6 +28,9 @@ struct Row {
   bool has_mass_outage = false;
   bool all_are_late = false;
   std::string_view candidates = "HIJ";
+  std::string_view were_slow{};
+  // These are in a second region of three.
+  std::string_view elsewhere{};
 
   bool is_due = true;
   // The serving holders, the filling ones, the suspended members and all the voters. Empty if no plan is made.
@@ -46,6 +49,15 @@ const std::vector<Row> kRows = {
      .candidates = "E",
      .next = "AB/E/CD/ABCDEFG"},
     {.rule = "or is not made", .suspended = "D", .slow = "C", .candidates = ""},
+    {.rule = "the last holder in another region stays", .slow = "D", .candidates = "", .elsewhere = "DEF"},
+    {.rule = "a third holder comes from there, even if it was slow",
+     .suspended = "D",
+     .silent = "CD",
+     .silent_for = 3s,
+     .candidates = "EF",
+     .were_slow = "F",
+     .elsewhere = "CDF",
+     .next = "AB/F/CD/ABCDEFG"},
 
     {.rule = "silence for less than a lease is nothing", .silent = "D", .silent_for = 2900ms, .is_due = false},
     {.rule = "a silent holder is suspended", .silent = "D", .silent_for = 3s, .next = "ABC//D/ABCDEFG"},
@@ -115,6 +127,9 @@ Config config_of(const Row& row) {
   for (const char name : row.suspended) {
     config.members[place_of(name)] = {.peer = peer_named(name), .suspended = true, .suspensions = row.suspensions};
   }
+  for (const char name : row.elsewhere) {
+    config.members[place_of(name)].peer.region = 1;
+  }
   config.record_holders();
   return config;
 }
@@ -169,7 +184,9 @@ std::string plan_for(const Situation& situation, const Row& row) {
   Plan plan(situation, survey, {});
   std::vector<Candidate> candidates;
   for (const char name : plan.need() != Plan::Need::nothing ? row.candidates : "") {
-    candidates.push_back({peer_named(name)});
+    Candidate& candidate = candidates.emplace_back(peer_named(name));
+    candidate.slow = has(row.were_slow, {candidate.peer});
+    candidate.peer.region = has(row.elsewhere, {candidate.peer}) ? 1 : 0;
   }
   const std::optional<Config> next = plan.finish(situation, candidates, false);
   return next && !plan.is_premature() ? text_of(*next) : "";
@@ -182,7 +199,7 @@ TEST(Plan, FollowsEachRule) {
     const Situation situation{.replica = replica,
                               .verdict = verdict_of(replica.config(), row),
                               .now = kNow,
-                              .network = {100, 1},
+                              .network = {100, row.elsewhere.empty() ? 1 : kRegionsToSpareOne},
                               .has_mass_outage = row.has_mass_outage};
     const Situation::Tries tries{.slow_holder_since =
                                      situation.finds_another_slow() ? std::optional(kNow) : std::nullopt};
