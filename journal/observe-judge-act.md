@@ -46,3 +46,18 @@ Two were then deleted. A returning peer forgot its strikes for batches, which la
 
 Eight stay, since the run was incomplete, had no real peers, and leaves one failure unexplained: the doubts of a new and of an idle peer, the accused's own strikes, `is_calm`, `can_wait`, `return_together`, `no_worse_than` and `report_silent_suspended`.
 `return_together` is the likeliest to go next, since [taking sleepers back](sleepers.md) does the same a little later.
+
+### A second pass
+
+All but `report_silent_suspended` were turned off together, through all the stress rows and all tests of the DHT.
+
+| excuse | missed by |
+| --- | --- |
+| the doubts of a new and of an idle peer | `Gate.WaitsForAStraggler…`, and probably `Teams.ANewNetworkOnMachinesThatStall…` |
+| the accused's own strikes | probably `lost_and_capped`, whose publish p99 was 5.4 s |
+| `return_together` | `ATenth.IsCutOff…`, with 16 changes of routes for at most 8. We had already deleted it, since the tests of outages were not in the run. |
+| `no_worse_than`, `can_wait` | nothing. They stay, since no test has two slow second machines, or a partition of thousands. |
+| `is_calm` | nothing, and it is deleted |
+
+A search for repeated lines found nothing worth sharing, and another for unused functions one counter that only tests read. The code that dates old copies and sets the floor at an upgrade serves the last release's data.
+So the folder cannot return to 17,300 lines without losing features, such as proofs, rescue and upgrades by levels.

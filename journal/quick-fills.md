@@ -64,4 +64,4 @@ Later runs took 37.9 MB/s with the data in memory, and 19.3 and 18.0 on a shared
 One delay at a window of 200 kB had ended the quick opening. That needed four windows without a queue to begin again, and on a busy machine some page of each window is 2 ms late. The window took all 14 s to reach 1 MB.
 Delayed pages now count against the clear ones instead of starting the count again, the bar is half of the allowed queue, and two windows are enough.
 
-On the shared disk the fill then took FILLS. In the simulator the thin lines kept 4.3, 4.2, 3.1 and 5.0 MB/s, with a p99 of at most 1.37 times calm.
+On the shared disk the fill then took 38.1 MB/s, and 21.1 and 10.2 while 240 other peers started and ran on the same four cores. So the target is still not sure on a busy machine. In the simulator the thin lines kept 4.3, 4.2, 3.1 and 5.0 MB/s, with a p99 of at most 1.37 times calm.

@@ -43,6 +43,21 @@ In the simulator, with no searches, one sleeper among 12 or 120 peers costs unde
 
 The last row is a team that was dissolved after 70 s. Waiting longer for every silent peer would slow the mending of teams after a machine is lost.
 
+### How long a team waits
+
+A scattered team sends an estimated 50 datagrams a second more, and dissolving it copies four times a peer's data. It now waits for any absent holder until the two have cost the same, which is a second for each 15 kB.
+That is 18 minutes at 16 MB a peer, and the whole 20 hours at full size. Networks with little data mend their teams as soon as before.
+
+We also guessed that stand-ins' extra bytes cause moves, and [kept those bytes from counting](experiments/stand_ins_bring_no_moves.diff). That gained nothing that we could see, and was dropped.
+
+| copied over the sleepers' data, one run each with 8,000 images | part-time | not part-time |
+| --- | --- | --- |
+| before | 1.36 | 2.57 |
+| with the wait | **1.29** | **1.52** |
+| and without stand-ins' bytes | 1.55 | 1.38 |
+
+The target is still missed. The runs of 1.52 and 1.55 had copied 25 and 16 MB in the calm minute before, and the other two nothing. So moves for balance do not explain all of the excess, and the rest is not traced.
+
 ## Who is part-time
 
 Only its option or its machine's sleep showed it, so a desktop that is shut down each night counted as steady. A peer now also notes each leap of the network's clock by over 4 hours, and is part-time after three in a week.

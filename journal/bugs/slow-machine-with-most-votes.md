@@ -1,4 +1,4 @@
-# A slow machine with four of seven votes keeps the others busy (open)
+# A slow machine with four of seven votes keeps the others busy (fixed where three other machines have a peer each)
 
 **Found by** a tester, a model, in 3 of the 400 seeds from 710001 with `--uneven`. Nothing was lost or wrong.
 
@@ -20,6 +20,6 @@ It can also decide alone: in `--seed 720005 --uneven --peers 5`, the three small
 | from 710001 | 0 of 161 | 3 of 400 |
 | from 720001, with `--peers 5` | 1 of 189 | 3 of 151, of which 720117 and 720126 were not traced |
 
-**No fix was tried.** Five voters, two of them on the large machine, would let the three decide alone. But a range would then outlive only two deaths instead of three.
+**Fix.** [Five voters](../five-voters.md), two of them on the large machine.
 
-**Test.** None, since any change to the messages draws other faults for these seeds.
+**Test.** `LargeMachine.*`, of which two fail without it.

@@ -10,8 +10,6 @@
 | half of its datagrams lost | 3, 10, 11 |
 | packets of over 600 bytes lost | 6, 7, 7 |
 
-**Not tried.** We attempted no fix. Letting a congested holder judge risks the [collapse](../overload-collapse.md) that the rule prevents.
-
-**Cost.** None, since nothing changed.
+**Tried.** Congested holders [now judge](../five-voters.md#congested-judges), and it still takes 27 s. That overload lets in no publish, so no batch shows the slow disk until it ends.
 
 **Test.** `SixPeers.OneGetsASlowDiskDuringAnOverload` is an expected failure. It fails for real if the peer still serves 10 s after the overload.

@@ -11,3 +11,6 @@ A seed cannot tell, since taking the fix out draws other faults. We kept it, bec
 **No fix was tried.** It was found too late to test one.
 
 **Test.** `seed_of_a_thin_line` in CTest replays the seed, and counts as skipped if it fails in this way.
+
+**One case traced,** seed 55 of `--uneven --only-slowness`. A line of 32 kB a second carried its load for 23 s without one strike. Once it filled, the peer was found slow within 2 s, and its first ranges had suspended it after 3 s.
+A publish that had begun a second before missed its limit. So there the verdict was not late: nothing shows a thin line until it is full.

@@ -417,7 +417,6 @@ std::vector<bool> ConfigDraft::choose_voters(bool has_floor) const {
   if (network_.regions >= kRegionsToSpareOne && peers_ >= 2 * kVoters) {
     keep_regions_even(votes);
   }
-  // One machine fails far more often than three at once.
   // One machine fails far more often than three at once. Without a floor, its operator means it to go on alone.
   if (has_floor && !outlast_any(&PeerInfo::machine, voters_of(votes))) {
     std::vector<bool> fewer = deal_votes(kLeastVoters);
