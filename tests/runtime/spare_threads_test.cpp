@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <latch>
+
 namespace mosaic::real {
 namespace {
 
@@ -33,6 +35,29 @@ TEST(SpareThreads, NeverHelpOnOneCoreOrWithTrifles) {
     ASSERT_FALSE(alone.would_help(1s));
     ASSERT_FALSE(several.would_help(20us));
   }
+}
+
+TEST(SpareThreads, HelpALoneRequestOnlyWithMuchWorkAhead) {
+  EventLoop loop;
+  SpareThreads alone(loop, 1);
+  SpareThreads several(loop, 4);
+  EXPECT_FALSE(alone.would_help_ahead_of(1s));
+  EXPECT_FALSE(alone.try_start([] {}));
+  EXPECT_FALSE(several.would_help_ahead_of(100us));
+  EXPECT_TRUE(several.would_help_ahead_of(2ms));
+}
+
+TEST(SpareThreads, LeaveWorkToThePeersThreadOnceTheyAreFarBehind) {
+  std::latch stall(1);
+  EventLoop loop;
+  SpareThreads threads(loop, 4);
+  int taken = 0;
+  while (taken < 100 && threads.try_start([&stall] { stall.wait(); })) {
+    ++taken;
+  }
+  EXPECT_EQ(taken, 16);
+  EXPECT_FALSE(threads.would_help_ahead_of(2ms));
+  stall.count_down();
 }
 
 }  // namespace

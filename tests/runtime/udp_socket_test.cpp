@@ -1,10 +1,14 @@
 // What the socket does where a kernel joins packets, or lacks a feature.
+#include "runtime/real/udp_socket.h"
+
 #include <netinet/udp.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <boost/asio/ip/udp.hpp>
+#include <set>
+#include <thread>
 
 #include "tests/runtime/real_process.h"
 
@@ -68,6 +72,28 @@ TEST_F(Socket, CutsABurstItselfOnAKernelThatWouldNot) {
   const std::vector<std::string> sent = {std::string(kMaxDatagramBytes, 'a'), std::string(kMaxDatagramBytes, 'b'), "c"};
   runtime().network.send(process->address(), sent[0] + sent[1] + sent[2]);
   EXPECT_TRUE(receive(3) == sent);
+}
+
+TEST_F(Socket, HandsOverOnlyAWideFanOutAndSendsWhatTheHelperDeclines) {
+  std::vector<std::function<void()>> jobs;
+  UdpSocket socket(runtime().clock, process->io(), kAnyLoopbackPort,
+                   [&jobs](const std::function<void()>& job) { return jobs.size() < 2 && jobs.emplace_back(job); });
+  std::multiset<std::string> sent;
+  const auto send_together = [&](size_t count) {
+    const SendTogether together(socket);
+    while (count-- > 0) {
+      socket.send(process->address(), *sent.insert(std::to_string(sent.size())));
+    }
+  };
+  send_together(10);
+  EXPECT_TRUE(jobs.empty());
+  send_together(70);
+  EXPECT_EQ(jobs.size(), 2);
+  for (const std::function<void()>& job : jobs) {
+    std::thread(job).join();
+  }
+  const std::vector<std::string> received = receive(sent.size());
+  EXPECT_EQ(std::multiset(received.begin(), received.end()), sent);
 }
 
 TEST_F(Socket, TakesPatientDatagramsOnAKernelThatSharesNoPort) {

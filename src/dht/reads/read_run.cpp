@@ -81,6 +81,10 @@ void ReadRun::add(ServiceId service, Key key, std::string_view question, uint64_
   ++open_reads_;
   ++context_.counters.reads;
   enqueue(reads_.size() - 1);
+  advance_soon();
+}
+
+void ReadRun::advance_soon() {
   if (!std::exchange(will_advance_, true)) {
     context_.clock.post([weak = weak_from_this()] {
       if (const std::shared_ptr<ReadRun> run = weak.lock()) {
@@ -134,6 +138,10 @@ void ReadRun::end(uint32_t read, std::optional<std::string_view> answer) {
 
 void ReadRun::advance() {
   will_advance_ = true;
+  if (nearly_done_ && !volleys_.empty() && std::ranges::all_of(volleys_, &Volley::awaits_only_stragglers) &&
+      context_.can_afford_haste()) {
+    std::exchange(nearly_done_, nullptr)();
+  }
   while (!queued_.empty() && context_.clock.now() < deadline_) {
     dispatch();
   }
@@ -535,13 +543,8 @@ void ReadRun::on_reply(uint32_t index, Incarnation from, std::string_view reply)
       usual_time_ = {attempts_[index].holder.value_or(PeerInfo{}), *median};
     }
   }
-  will_advance_ = true;
+  advance_soon();
   take_reply(index, from, reply);
-  if (nearly_done_ && !volleys_.empty() && std::ranges::all_of(volleys_, &Volley::awaits_only_stragglers) &&
-      context_.can_afford_haste()) {
-    std::exchange(nearly_done_, nullptr)();
-  }
-  advance();
 }
 
 void ReadRun::take_reply(uint32_t index, Incarnation from, std::string_view reply) {

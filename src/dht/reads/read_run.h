@@ -109,6 +109,8 @@ class ReadRun : public std::enable_shared_from_this<ReadRun> {
   void enqueue(uint32_t read);
   // Sends what is queued, then ends the session or sets its timer.
   void advance();
+  // Once the replies that have come together are all taken, so that what they call for travels together.
+  void advance_soon();
   // Whether it has been tried, and each holder is gone or has long been unable to answer.
   bool is_hopeless(const Read& read) const;
   void note_unable(Read& read, PeerId holder) const;

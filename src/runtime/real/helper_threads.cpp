@@ -19,22 +19,24 @@ HelperThreads::~HelperThreads() {
   changed_.notify_all();
 }
 
-void HelperThreads::start(std::function<void()> job) {
-  add([job = std::move(job)] {
-    job();
-    return nullptr;
-  });
+void HelperThreads::start(std::function<void()> job, size_t enough_threads) {
+  add(
+      [job = std::move(job)] {
+        job();
+        return nullptr;
+      },
+      enough_threads);
 }
 
 void HelperThreads::release(std::shared_ptr<const void> owned) {
   start([owned = std::move(owned)] {});
 }
 
-void HelperThreads::add(Job job) {
+void HelperThreads::add(Job job, size_t enough_threads) {
   {
     const std::lock_guard lock(mutex_);
     jobs_.push_back(std::move(job));
-    if (jobs_.size() > idle_threads_ && threads_.size() < options_.max_threads) {
+    if (jobs_.size() > idle_threads_ && threads_.size() < std::min(options_.max_threads, enough_threads)) {
       threads_.emplace_back([this] { work(); });
     }
   }

@@ -42,8 +42,8 @@ class HelperThreads {
     return future;
   }
 
-  // These two may be called from any thread.
-  void start(std::function<void()> job);
+  // These two may be called from any thread. The job waits for a thread if there are `enough_threads` already.
+  void start(std::function<void()> job, size_t enough_threads = SIZE_MAX);
   // Lets go of `owned` on a helper.
   void release(std::shared_ptr<const void> owned);
 
@@ -51,7 +51,7 @@ class HelperThreads {
   // Returns what the peer's thread is to do afterwards, if anything.
   using Job = std::function<std::function<void()>()>;
 
-  void add(Job job);
+  void add(Job job, size_t enough_threads = SIZE_MAX);
   void work();
   // Tidies meanwhile when that is due. Nothing once the threads are to stop.
   Job await_job(bool has_worked);

@@ -73,7 +73,7 @@ class WorkerThreads final : public Workers {
 struct Process::Parts {
   explicit Parts(const Options& options)
       : disk(loop, log, options.data),
-        socket(loop, loop.io(), options.listen),
+        socket(loop, loop.io(), options.listen, [this](const auto& job) { return spare_threads.try_start(job); }),
         impaired(socket, loop, random, options.impairment),
         workers(loop),
         spare_threads(loop, options.cores),

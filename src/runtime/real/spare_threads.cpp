@@ -16,6 +16,11 @@ constexpr size_t kMaxJobsForEachThread = 2;
 constexpr Duration kLeastWork = 80us;
 // Below this, those wake-ups add more to a search than the shorter queue saves. See journal/spare-cores.md.
 constexpr double kLeastBusyShare = 0.7;
+// A lone request keeps no more than these supplied, and only if it has this much work to share out. See
+// journal/the-askers-time.md.
+constexpr size_t kThreadsForOneRequest = 2;
+constexpr Duration kLeastWorkOfOneRequest = 400us;
+constexpr size_t kMaxJobsAhead = 16;
 // A burst is over before other threads could help with it.
 constexpr Duration kBusyHalfLife = 20ms;
 
@@ -52,6 +57,10 @@ bool SpareThreads::would_help(Duration work) {
          busy_.update(loop_.now(), processor_time_of_this_thread()) >= kLeastBusyShare;
 }
 
+bool SpareThreads::would_help_ahead_of(Duration further_work) {
+  return further_work >= kLeastWorkOfOneRequest && unfinished_ < std::min(kThreadsForOneRequest, max_threads_);
+}
+
 Future<> SpareThreads::run(std::function<void()> work) {
   ++unfinished_;
   return threads_.run<std::monostate>([this, work = std::move(work)] {
@@ -59,6 +68,20 @@ Future<> SpareThreads::run(std::function<void()> work) {
     --unfinished_;
     return std::monostate();
   });
+}
+
+bool SpareThreads::try_start(const std::function<void()>& work) {
+  if (max_threads_ == 0 || unfinished_ >= kMaxJobsAhead) {
+    return false;
+  }
+  ++unfinished_;
+  threads_.start(
+      [this, work] {
+        work();
+        --unfinished_;
+      },
+      kThreadsForOneRequest);
+  return true;
 }
 
 }  // namespace mosaic::real

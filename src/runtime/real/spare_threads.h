@@ -27,7 +27,10 @@ class SpareThreads final : public SpareCores {
   SpareThreads(EventLoop& loop, size_t cores);
 
   bool would_help(Duration work) override;
+  bool would_help_ahead_of(Duration further_work) override;
   Future<> run(std::function<void()> work) override;
+  // For work that the peer's thread can run ahead of, at any load. False if it must do that work itself.
+  bool try_start(const std::function<void()>& work);
 
  private:
   EventLoop& loop_;

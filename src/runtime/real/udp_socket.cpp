@@ -16,7 +16,9 @@ using boost::asio::ip::udp;
 constexpr size_t kMaxPacketBytes = size_t{64} << 10;
 constexpr size_t kMaxBytesInSend = 46 * kMaxDatagramBytes;
 // The first packets of a wide fan-out should not wait long for the last to be sealed.
-constexpr size_t kMaxPacketsInSend = 32;
+constexpr size_t kMaxPacketsInSend = 16;
+// Waking a helper costs about as much as one packet.
+constexpr size_t kLeastPacketsForHelper = 3;
 constexpr size_t kMaxHeldBytes = size_t{64} << 10;
 constexpr size_t kPacketsInBatch = 8;
 // So that a flood cannot keep the thread from its timers.
@@ -99,12 +101,13 @@ class Outbound {
 
 }  // namespace
 
-UdpSocket::UdpSocket(Clock& clock, boost::asio::io_context& io, Address listen)
+UdpSocket::UdpSocket(Clock& clock, boost::asio::io_context& io, Address listen, Helper helper)
     : clock_(clock),
       socket_(io, udp::v4()),
       patient_socket_(io, udp::v4()),
       max_packet_bytes_(can_cut_packets(socket_) ? kMaxBytesInSend : kMaxDatagramBytes),
       doze_timer_(clock),
+      helper_(std::move(helper)),
       buffers_(std::make_unique_for_overwrite<char[]>(kPacketsInBatch * kMaxPacketBytes)) {
   if (const boost::system::error_code error = bind_for_receiving(socket_, listen)) {
     throw std::runtime_error(fmt::format("cannot listen on {} (UDP): {}", listen.text(), error.message()));
@@ -166,12 +169,13 @@ void UdpSocket::send(Address to, std::string_view datagrams) {
   }
   for (size_t start = 0; start < datagrams.size(); start += max_packet_bytes_) {
     const std::string_view bytes = datagrams.substr(start, max_packet_bytes_);
-    const Packet packet{to, bytes.size()};
+    const Packet packet{to, source_for(to), bytes.size()};
     if (holds_ == 0) {
-      send_packets({&packet, 1}, bytes);
+      send_now({&packet, 1}, bytes);
       continue;
     }
     if (held_.size() == kMaxPacketsInSend || held_bytes_.size() + bytes.size() > kMaxHeldBytes) {
+      is_fanning_out_ |= held_.size() == kMaxPacketsInSend;
       send_held();
     }
     held_.push_back(packet);
@@ -182,40 +186,56 @@ void UdpSocket::send(Address to, std::string_view datagrams) {
 void UdpSocket::release_sends() {
   if (--holds_ == 0) {
     send_held();
+    is_fanning_out_ = false;
   }
 }
 
 void UdpSocket::send_held() {
-  send_packets(held_, held_bytes_);
+  if (!hand_over_held()) {
+    send_now(held_, held_bytes_);
+  }
   held_.clear();
   held_bytes_.clear();
 }
 
-void UdpSocket::send_packets(std::span<const Packet> packets, std::string_view bytes) {
+bool UdpSocket::hand_over_held() {
+  if (!helper_ || !is_fanning_out_ || held_.size() < kLeastPacketsForHelper) {
+    return false;
+  }
+  const auto batch = std::make_shared<std::pair<std::vector<Packet>, std::string>>(held_, held_bytes_);
+  return helper_([handle = socket_.native_handle(), batch] { send_packets(handle, batch->first, batch->second); });
+}
+
+void UdpSocket::send_now(std::span<const Packet> packets, std::string_view bytes) {
+  for (const Address to : send_packets(socket_.native_handle(), packets, bytes)) {
+    sources_.erase(to.packed());
+  }
+}
+
+std::vector<Address> UdpSocket::send_packets(int handle, std::span<const Packet> packets, std::string_view bytes) {
   std::array<Outbound, kMaxPacketsInSend> outbound;
   std::array<mmsghdr, kMaxPacketsInSend> headers;
   for (size_t i = 0; i < packets.size(); bytes.remove_prefix(packets[i++].bytes)) {
-    headers[i].msg_hdr =
-        outbound[i].describe(source_for(packets[i].to), packets[i].to, bytes.substr(0, packets[i].bytes));
+    headers[i].msg_hdr = outbound[i].describe(packets[i].source, packets[i].to, bytes.substr(0, packets[i].bytes));
   }
-  const int handle = socket_.native_handle();
+  std::vector<Address> without_source;
   for (size_t next = 0; next < packets.size();) {
     const int sent = sendmmsg(handle, &headers[next], packets.size() - next, MSG_DONTWAIT);
-    // The machine has lost that address of its own.
     if (sent < 0 && errno == ENETUNREACH) {
-      sources_.erase(packets[next].to.packed());
+      without_source.push_back(packets[next].to);
     }
     // Some devices and narrow paths refuse a packet that is still to be cut.
     if (sent < 0 && errno != EAGAIN && packets[next].bytes > kMaxDatagramBytes) {
       const std::string_view refused = outbound[next].bytes();
       for (size_t offset = 0; offset < refused.size(); offset += kMaxDatagramBytes) {
-        const msghdr single = outbound[next].describe(source_for(packets[next].to), packets[next].to,
-                                                      refused.substr(offset, kMaxDatagramBytes));
+        const msghdr single =
+            outbound[next].describe(packets[next].source, packets[next].to, refused.substr(offset, kMaxDatagramBytes));
         sendmsg(handle, &single, MSG_DONTWAIT);
       }
     }
     next += std::max(sent, 1);
   }
+  return without_source;
 }
 
 uint32_t UdpSocket::source_for(Address to) const {

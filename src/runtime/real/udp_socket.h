@@ -23,8 +23,12 @@ class UdpSocket final : public Network {
   // What it asks for. The kernel lowers that to net.core.rmem_max and wmem_max.
   static constexpr int kBufferBytes = 4 << 20;
 
-  // Throws std::runtime_error if the address cannot be bound.
-  UdpSocket(Clock& clock, boost::asio::io_context& io, Address listen);
+  // Has another thread run the job soon, or returns false.
+  using Helper = std::function<bool(const std::function<void()>& job)>;
+
+  // Throws std::runtime_error if the address cannot be bound. The helper sends wide fan-outs, since the kernel takes
+  // several times as long for a packet as sealing it does. Its jobs must not outlive the socket.
+  UdpSocket(Clock& clock, boost::asio::io_context& io, Address listen, Helper helper = nullptr);
   ~UdpSocket() override;
 
   void send(Address to, std::string_view datagrams) override;
@@ -40,13 +44,16 @@ class UdpSocket final : public Network {
   // Datagrams to one address, which the kernel cuts apart.
   struct Packet {
     Address to;
+    // Zero if the kernel is to choose.
+    uint32_t source;
     size_t bytes;
   };
 
   void send_held();
-  // The packets' bytes follow each other in `bytes`.
-  void send_packets(std::span<const Packet> packets, std::string_view bytes);
-  // Zero if the kernel is to choose.
+  bool hand_over_held();
+  void send_now(std::span<const Packet> packets, std::string_view bytes);
+  // The packets' bytes follow each other in `bytes`. Returns the receivers whose source the machine no longer has.
+  static std::vector<Address> send_packets(int handle, std::span<const Packet> packets, std::string_view bytes);
   uint32_t source_for(Address to) const;
   void await_datagrams();
   void open_patient_socket();
@@ -73,7 +80,10 @@ class UdpSocket final : public Network {
   Duration waited_{};
   // By packed address, in network byte order.
   boost::unordered_flat_map<uint64_t, uint32_t> sources_;
+  const Helper helper_;
   int holds_ = 0;
+  // More has been sent under the present holds than one system call takes.
+  bool is_fanning_out_ = false;
   std::vector<Packet> held_;
   std::string held_bytes_;
   // Left uninitialized, so that only the pages that packets reach take memory.

@@ -283,10 +283,13 @@ Standing SearchRun::take_record(dht::Key image, std::optional<Record> record) {
 
 Task<> SearchRun::compare(dht::Key image, Record record, Promise<> done) {
   const Duration work = record.body.codes.empty() ? 0us : kComparisonTime;
-  Task<std::optional<Verdicts::Compared>> comparing =
-      spare_cores_.compute(&clock_, deadline_, work, [query = shared_query_, record = std::move(record)]() mutable {
+  const int others_awaited = static_cast<int>(shortlist_.count(Standing::reading)) - 1;
+  Task<std::optional<Verdicts::Compared>> comparing = spare_cores_.compute(
+      &clock_, deadline_, work,
+      [query = shared_query_, record = std::move(record)]() mutable {
         return Verdicts::compare(*query, std::move(record));
-      });
+      },
+      others_awaited * work);
   std::optional<Verdicts::Compared> compared = co_await comparing;
   shortlist_.set_standing(image, compared ? verdicts_.add(std::move(*compared)) : Standing::unreadable);
   done.set();
