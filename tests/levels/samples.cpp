@@ -89,7 +89,7 @@ void print_lookups() {
   nearest.hit_count = 1;
   nearest.hit_slots[0] = {.image = kKey, .version = kVersion, .ordinal = 3, .distance = 8, .keypoint = kKeypoint};
   std::string answer;
-  index::append_answer(answer, nearest, kCode, std::array{&stripe}, true);
+  index::append_answer(answer, nearest, kCode, std::array{&stripe}, {.with_plans = true});
   print("hits", answer);
 }
 

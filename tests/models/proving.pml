@@ -9,7 +9,7 @@
 
 /* -DBROKEN=RULE leaves a rule out. */
 mtype = {NONE, NOTES_AFTER_THE_START, NOTES_AFTER_A_HANDOVER, ENOUGH_MACHINES, MACHINES_NOT_PEERS, A_FAR_CLOCK,
-         RECHECK_CONFIRMS, RECHECK_OF_THE_SAME_ADMISSION};
+         ONLY_A_WHOLE_LIST, RECHECK_CONFIRMS, RECHECK_OF_THE_SAME_ADMISSION};
 #ifndef BROKEN
 #define BROKEN NONE
 #endif
@@ -27,6 +27,8 @@ byte passes;
 bool has_begun, is_dropped, was_admitted_since;
 /* The holder lacks something that this search must see. Or it lacks postings that the search need not seek there yet. */
 bool is_stale, has_missed_a_handover;
+/* The old word's own list, which has all that is handed over. */
+bool list_is_deleted;
 bool has_answered, answer_is_wrong, is_rechecked;
 
 #define HAS(set) (set & (1 << machine))
@@ -58,6 +60,11 @@ init {
           :: BROKEN == NOTES_AFTER_A_HANDOVER
           :: else -> passed_by = 0; passes = 0
           fi
+
+       /* Or it is sent there by a word that has answered from its list, and keeps its notes. */
+       :: list_is_deleted = true
+       :: has_begun && !has_answered && (!list_is_deleted || BROKEN == ONLY_A_WHOLE_LIST) ->
+          is_stale = is_stale || (has_missed_a_handover && list_is_deleted)
 
        :: (has_begun || BROKEN == NOTES_AFTER_THE_START) && (!HAS(passed_by) || BROKEN == MACHINES_NOT_PEERS) &&
           passes < MACHINES && (HAS(frozen) || (!is_dropped && !was_admitted_since)) ->

@@ -7,7 +7,7 @@
 #include <unistd.h>
 
 #include <boost/asio/ip/udp.hpp>
-#include <set>
+#include <deque>
 #include <thread>
 
 #include "tests/runtime/real_process.h"
@@ -78,11 +78,16 @@ TEST_F(Socket, HandsOverOnlyAWideFanOutAndSendsWhatTheHelperDeclines) {
   std::vector<std::function<void()>> jobs;
   UdpSocket socket(runtime().clock, process->io(), kAnyLoopbackPort,
                    [&jobs](const std::function<void()>& job) { return jobs.size() < 2 && jobs.emplace_back(job); });
-  std::multiset<std::string> sent;
+  using boost::asio::ip::udp;
+  std::deque<udp::socket> receivers;
   const auto send_together = [&](size_t count) {
     const SendTogether together(socket);
     while (count-- > 0) {
-      socket.send(process->address(), *sent.insert(std::to_string(sent.size())));
+      const uint16_t port =
+          receivers.emplace_back(process->io(), udp::endpoint(boost::asio::ip::address_v4::loopback(), 0))
+              .local_endpoint()
+              .port();
+      socket.send({kAnyLoopbackPort.host, port}, std::to_string(port));
     }
   };
   send_together(10);
@@ -92,8 +97,12 @@ TEST_F(Socket, HandsOverOnlyAWideFanOutAndSendsWhatTheHelperDeclines) {
   for (const std::function<void()>& job : jobs) {
     std::thread(job).join();
   }
-  const std::vector<std::string> received = receive(sent.size());
-  EXPECT_EQ(std::multiset(received.begin(), received.end()), sent);
+  for (udp::socket& receiver : receivers) {
+    std::string received(10, 0);
+    received.resize(receiver.receive(boost::asio::buffer(received)));
+    EXPECT_EQ(received, std::to_string(receiver.local_endpoint().port()));
+    EXPECT_EQ(receiver.available(), 0);
+  }
 }
 
 TEST_F(Socket, TakesPatientDatagramsOnAKernelThatSharesNoPort) {

@@ -97,7 +97,10 @@ void LookupService::answer(Word word, std::string_view question, std::string& ou
     }
     const bool is_retired = ending ? ending->phase == Phase::retired : !plans.empty();
     const bool is_mending = !is_retired && (were_mending_.contains(word) || is_mending_(word));
-    append_answer(out, nearest, lookup->code, plans, is_retired && told_.insert(word).second, is_mending);
+    append_answer(out, nearest, lookup->code, plans,
+                  {.with_plans = is_retired && told_.insert(word).second,
+                   .keeps_list = !is_retired && !is_mending && plans.size() == 1,
+                   .is_mending = is_mending});
   };
   if (next_prepared_ < prepared_.size() && prepared_[next_prepared_] == *lookup) {
     reply(answers_[next_prepared_++]);

@@ -8,6 +8,8 @@ namespace {
 // Beside the background distance.
 constexpr uint16_t kCutShortBit = 0x8000;
 static_assert(vision::kMaxDistance < kCutShortBit);
+// Beside the number of successors.
+constexpr uint16_t kKeepsListBit = 0x8000;
 
 }  // namespace
 
@@ -38,7 +40,8 @@ std::optional<storage::Lookup> parse_question(Word word, std::string_view bytes)
 }
 
 void append_answer(std::string& out, const storage::Nearest& nearest, const vision::Code& code,
-                   std::span<const Plan* const> plans, bool with_plans, bool is_mending) {
+                   std::span<const Plan* const> plans, AnswerMarks marks) {
+  const auto [with_plans, keeps_list, is_mending] = marks;
   append(out, static_cast<uint32_t>(std::min<uint64_t>(nearest.list_length, UINT32_MAX)));
   append(out, static_cast<uint16_t>(nearest.background | (nearest.is_cut_short || is_mending ? kCutShortBit : 0)));
   append(out, nearest.hit_count);
@@ -57,7 +60,7 @@ void append_answer(std::string& out, const storage::Nearest& nearest, const visi
       successors.push_back(plan->successor_for(code, {}));
     }
   }
-  append(out, static_cast<uint16_t>(successors.size()));
+  append(out, static_cast<uint16_t>(successors.size() | (keeps_list ? kKeepsListBit : 0)));
   out += bytes_of_all(std::span<const Word>(successors));
   for (const Plan* plan : plans.first(with_plans ? plans.size() : 0)) {
     plan->append_to(out);
@@ -76,7 +79,9 @@ bool parse_answer(std::string_view bytes, storage::Nearest& nearest, Redirect& r
     nearest.hit_slots[hit] = storage::Hit::read(reader);
   }
   if (!reader.done()) {
-    redirect.successors.resize(reader.read<uint16_t>());
+    const auto count = reader.read<uint16_t>();
+    redirect.keeps_list = (count & kKeepsListBit) != 0;
+    redirect.successors.resize(count & ~kKeepsListBit);
     for (Word& successor : redirect.successors) {
       successor = reader.read<Word>();
     }

@@ -29,13 +29,22 @@ std::optional<storage::Lookup> parse_question(Word word, std::string_view bytes)
 struct Redirect {
   // The words to ask next.
   std::vector<Word> successors;
+  // The hits come from the word's whole list, so nothing that the handover has copied need be found again.
+  bool keeps_list = false;
   // Only once the word has retired, and in a message's first answer for it.
   std::vector<Plan> retirements;
 };
 
-// `plans` are those by which the word is ending or has retired. A list that is mending counts as cut short.
+struct AnswerMarks {
+  bool with_plans = false;
+  bool keeps_list = false;
+  // The list then counts as cut short.
+  bool is_mending = false;
+};
+
+// `plans` are those by which the word is ending or has retired.
 void append_answer(std::string& out, const storage::Nearest& nearest, const vision::Code& code,
-                   std::span<const Plan* const> plans, bool with_plans = false, bool is_mending = false);
+                   std::span<const Plan* const> plans, AnswerMarks marks = {});
 // False if the bytes are malformed.
 bool parse_answer(std::string_view bytes, storage::Nearest& nearest, Redirect& redirect);
 

@@ -101,9 +101,11 @@ void Lookups::on_read(uint64_t tag, std::optional<std::string_view> answer) {
     for (Plan& retirement : redirect.retirements) {
       vocabulary_.learn(std::move(retirement));
     }
-    for (const Word successor : redirect.successors) {
+    if (!redirect.successors.empty() && !redirect.keeps_list) {
       // The postings may have been handed over since the search began.
       session_.renew_proof();
+    }
+    for (const Word successor : redirect.successors) {
       ask(number, successor);
     }
   } else {

@@ -30,6 +30,7 @@ constexpr Duration kReminderPeriod = 30s;
 constexpr Duration kReminderTime = 10s;
 constexpr Duration kAskTime = 2s;
 constexpr Duration kMendingPoll = 500ms;
+constexpr Duration kTimeToSpread = 3s;
 
 }  // namespace
 
@@ -127,6 +128,13 @@ Task<bool> Handovers::hand_over(Ending& ending) {
   // The retirement is a fact from here on, whether or not this write reaches every holder: those that miss it hear of
   // it by gossip, or copy again.
   ending.phase = Phase::retired;
+  if (keeps_list_for_now(word)) {
+    vocabulary_.learn(ending.plan);
+    co_await Sleep(runtime_.clock, kTimeToSpread);
+    if (!dht_.leads(word)) {
+      co_return true;
+    }
+  }
   Future<bool> recorded = record(ending);
   vocabulary_.learn(ending.plan);
   co_await recorded;
@@ -262,6 +270,12 @@ Task<> Handovers::follow_other_holders(Plan plan) {
   }
 }
 
+bool Handovers::keeps_list_for_now(Word retired) {
+  const Time now = runtime_.clock.now();
+  return dht_.directory().peers().region_count() > 1 && !may_have_retired_apart(retired) &&
+         now < kept_until_.try_emplace(retired, now + kTimeToSpread).first->second;
+}
+
 void Handovers::delete_list(Plan plan) {
   // If the disk refuses, the next review tries again.
   std::ignore = store_.apply(Ending{std::move(plan), Phase::retired}.as_entry());
@@ -274,7 +288,9 @@ void Handovers::review() {
     std::optional<Ending> ending = stored_ending(store_, word);
     const bool is_known = ending && vocabulary_.known().knows(ending->plan);
     if (is_known && !may_have_retired_apart(word)) {
-      delete_list(std::move(ending->plan));
+      if (!keeps_list_for_now(word)) {
+        delete_list(std::move(ending->plan));
+      }
     } else if (ending && dht_.leads(word)) {
       begin(std::move(ending->plan));
     } else if (is_known) {
@@ -283,6 +299,8 @@ void Handovers::review() {
       scope_.spawn(remind(std::move(ending->plan)));
     }
   }
+  std::erase_if(kept_until_,
+                [this](const auto& kept) { return !dht_.holding(kept.first) || has_retired(store_, kept.first); });
   if (reminds || dht_.directory().routes().knows_later_era()) {
     store_retirements();
   }

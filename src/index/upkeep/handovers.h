@@ -57,6 +57,9 @@ class Handovers {
   // taken since. So in a rebuilt range only its own holders can say that the list has been copied.
   bool may_have_retired_apart(Word word) const;
   Task<> follow_other_holders(Plan plan);
+  // Across regions, a search that learns of a retirement waits for a second far clock. So there a list is kept until
+  // gossip has told nearly everyone. That time runs from the first call.
+  bool keeps_list_for_now(Word retired);
   void delete_list(Plan plan);
   Task<bool> hand_over(Ending& ending);
   Future<bool> record(const Ending& ending);
@@ -79,6 +82,7 @@ class Handovers {
   std::map<Word, Ending> running_;
   // Each stored retirement is read at least once, since it may be a rival of the known one.
   std::set<Word> retirements_read_;
+  std::map<Word, Time> kept_until_;
   size_t chunks_in_flight_ = 0;
   std::vector<Promise<>> awaiting_room_;
   Time next_turn_{};

@@ -5,6 +5,7 @@
 #include <netinet/udp.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 
@@ -199,7 +200,10 @@ void UdpSocket::send_held() {
 }
 
 bool UdpSocket::hand_over_held() {
-  if (!helper_ || !is_fanning_out_ || held_.size() < kLeastPacketsForHelper) {
+  // Many packets to one receiver wake it only once, and had better stay in order.
+  const auto shares_receiver = [this](const Packet& one) { return std::ranges::count(held_, one.to, &Packet::to) > 1; };
+  if (!helper_ || !is_fanning_out_ || held_.size() < kLeastPacketsForHelper ||
+      std::ranges::any_of(held_, shares_receiver)) {
     return false;
   }
   const auto batch = std::make_shared<std::pair<std::vector<Packet>, std::string>>(held_, held_bytes_);

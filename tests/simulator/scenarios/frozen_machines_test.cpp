@@ -64,13 +64,33 @@ class FrozenMachines : public ::testing::TestWithParam<Layout> {
   }
 
   // Frozen holders are dropped first, so that no posting waits in their sockets.
-  void split_the_first_word(Peer& peer) {
+  void retire_the_first_word(Peer& peer) {
     simulation.run_for(10s);
     ASSERT_TRUE(peer.node->index().vocabulary().retirements().empty());
     for (size_t left = kImages; left > 0; --left) {
       (void)simulation.users.publish(peer, simulation.users.new_image());
     }
     ASSERT_TRUE(simulation.run_until([&] { return !peer.node->index().vocabulary().retirements().empty(); }, 1min));
+  }
+
+  // Across regions, its list is kept for some seconds longer.
+  void split_the_first_word(Peer& peer) {
+    retire_the_first_word(peer);
+    simulation.run_for(GetParam().regions > 1 ? 5s : 0s);
+  }
+
+  void redirect_searches_from_before(const std::function<void(Peer&)>& end_the_first_word) {
+    const std::vector<Peer*> chosen = victims();
+    simulation.censor.forbid({.method = dht::kReadMethod, .from = chosen.front()->host.address()});
+    for (const Image* image : old_images) {
+      (void)simulation.users.look_up(*chosen.front(), *image);
+      (void)simulation.users.search_for_copy(*chosen.front(), *image);
+    }
+    simulation.run_for(1ms);
+    Freeze freeze(simulation, chosen);
+    end_the_first_word(*freeze.others().front());
+    thaw_in_ignorance(freeze);
+    simulation.run_for(3s);
   }
 
   // They reach everybody, but learn of no later epoch.
@@ -118,17 +138,11 @@ TEST_P(FrozenMachines, ThatHearOnlyEachOtherGiveNoOldAnswer) { search_after_a_fr
 TEST_P(FrozenMachines, ThatHearEverybodyGiveNoOldAnswer) { search_after_a_freeze(/*heals=*/true); }
 
 TEST_P(FrozenMachines, MissNoOldImageWhenASearchFromBeforeIsRedirectedToThem) {
-  const std::vector<Peer*> chosen = victims();
-  simulation.censor.forbid({.method = dht::kReadMethod, .from = chosen.front()->host.address()});
-  for (const Image* image : old_images) {
-    (void)simulation.users.look_up(*chosen.front(), *image);
-    (void)simulation.users.search_for_copy(*chosen.front(), *image);
-  }
-  simulation.run_for(1ms);
-  Freeze freeze(simulation, chosen);
-  split_the_first_word(*freeze.others().front());
-  thaw_in_ignorance(freeze);
-  simulation.run_for(3s);
+  redirect_searches_from_before([this](Peer& peer) { split_the_first_word(peer); });
+}
+
+TEST_P(FrozenMachines, MissNoOldImageWhenThatWordHasOnlyJustRetired) {
+  redirect_searches_from_before([this](Peer& peer) { retire_the_first_word(peer); });
 }
 
 TEST_P(FrozenMachines, MissNoOldImageWhenTheyLearnOfAHandoverDuringAnUpload) {
@@ -145,6 +159,46 @@ TEST_P(FrozenMachines, MissNoOldImageWhenTheyLearnOfAHandoverDuringAnUpload) {
   const auto answer = simulation.world.run(asker.searcher().search(
       {.image = simulation.users.painter().with_one_descriptor_changed(picture), .proof = std::move(proof)}));
   EXPECT_TRUE(!answer || answer->partial() || !answer->results.empty());
+}
+
+TEST(AHandoverAcrossRegions, CostsNoSecondFarClockWhileItsNewsSpreads) {
+  Simulation simulation(1, {.peers = 24, .machines = 24, .regions = 3});
+  Cluster& cluster = simulation.cluster;
+  simulation.require_settling();
+  const Picture picture = publish_new_images(simulation, kImages).front()->picture;
+  simulation.world.fabric().set_links([&cluster](Address from, Address to) {
+    const auto region_of = [&](Address address) { return cluster.peer_at(address)->node->dht().self().region; };
+    return simulated::Link{.delay = region_of(from) == region_of(to) ? 10ms : 75ms};
+  });
+  const std::vector<Peer*> peers = cluster.running();
+  const auto knows = [](const Peer* peer) { return !peer->node->index().vocabulary().retirements().empty(); };
+  const auto time_of_search = [&](Peer* asker) {
+    const Time began = asker->host.clock().now();
+    const auto answer = simulation.world.run(
+        asker->node->searcher().search({.image = simulation.users.painter().with_one_descriptor_changed(picture)}));
+    EXPECT_TRUE(answer && !answer->partial() && !answer->results.empty());
+    return asker->host.clock().now() - began;
+  };
+  simulation.run_for(30s);
+  Peer* asker = *std::ranges::find_if(peers, [](Peer* peer) { return !peer->answers_for(index::kFirstWord); });
+  for (int i = 0; i < 20; ++i) {
+    time_of_search(asker);
+  }
+
+  simulation.censor.forbid({.method = dht::kNewsMethod, .from = asker->host.address()});
+  simulation.censor.forbid({.method = dht::kNewsMethod, .to = asker->host.address()});
+  Peer& holder = *cluster.holders_of(index::kFirstWord).front();
+  ASSERT_TRUE(simulation.world.run(holder.node->index().propose(
+      {index::Plan::stripe(index::kFirstWord, 2, index::Cause::length, 0)}, holder.host.clock().now() + 10s)));
+  ASSERT_TRUE(simulation.world.run_until([&] { return std::ranges::any_of(peers, knows); }, 10s));
+  simulation.run_for(1s);
+  ASSERT_FALSE(knows(asker));
+  EXPECT_LT(time_of_search(asker) / 1ms, 160);
+
+  simulation.run_for(5s);
+  ASSERT_FALSE(knows(asker));
+  EXPECT_GE(time_of_search(asker) / 1ms, 170);
+  EXPECT_TRUE(knows(asker));
 }
 
 // Returns whether any peer was misled.
