@@ -171,7 +171,7 @@ TEST(AHandoverAcrossRegions, CostsNoSecondFarClockWhileItsNewsSpreads) {
     return simulated::Link{.delay = region_of(from) == region_of(to) ? 10ms : 75ms};
   });
   const std::vector<Peer*> peers = cluster.running();
-  const auto knows = [](const Peer* peer) { return !peer->node->index().vocabulary().retirements().empty(); };
+  const auto knows = [](Peer* peer) { return !peer->node->index().vocabulary().retirements().empty(); };
   const auto time_of_search = [&](Peer* asker) {
     const Time began = asker->host.clock().now();
     const auto answer = simulation.world.run(
@@ -185,8 +185,10 @@ TEST(AHandoverAcrossRegions, CostsNoSecondFarClockWhileItsNewsSpreads) {
     time_of_search(asker);
   }
 
-  simulation.censor.forbid({.method = dht::kNewsMethod, .from = asker->host.address()});
-  simulation.censor.forbid({.method = dht::kNewsMethod, .to = asker->host.address()});
+  for (const transport::Method method : {dht::kNewsMethod, dht::kFetchMethod}) {
+    simulation.censor.forbid({.method = method, .from = asker->host.address()});
+    simulation.censor.forbid({.method = method, .to = asker->host.address()});
+  }
   Peer& holder = *cluster.holders_of(index::kFirstWord).front();
   ASSERT_TRUE(simulation.world.run(holder.node->index().propose(
       {index::Plan::stripe(index::kFirstWord, 2, index::Cause::length, 0)}, holder.host.clock().now() + 10s)));
