@@ -162,7 +162,7 @@ TEST_P(FrozenMachines, MissNoOldImageWhenTheyLearnOfAHandoverDuringAnUpload) {
 }
 
 TEST(AHandoverAcrossRegions, CostsNoSecondFarClockWhileItsNewsSpreads) {
-  Simulation simulation(1, {.peers = 24, .machines = 24, .regions = 3});
+  Simulation simulation(1, {.peers = 24, .machines = 24, .regions = 3, .index = {.split_at = 1'000'000}});
   Cluster& cluster = simulation.cluster;
   simulation.require_settling();
   const Picture picture = publish_new_images(simulation, kImages).front()->picture;
@@ -189,6 +189,7 @@ TEST(AHandoverAcrossRegions, CostsNoSecondFarClockWhileItsNewsSpreads) {
     simulation.censor.forbid({.method = method, .from = asker->host.address()});
     simulation.censor.forbid({.method = method, .to = asker->host.address()});
   }
+  ASSERT_TRUE(std::ranges::none_of(peers, knows));
   Peer& holder = *cluster.holders_of(index::kFirstWord).front();
   ASSERT_TRUE(simulation.world.run(holder.node->index().propose(
       {index::Plan::stripe(index::kFirstWord, 2, index::Cause::length, 0)}, holder.host.clock().now() + 10s)));
