@@ -109,7 +109,7 @@ The same comparison at `ab1df38`, which adds members' keys and the rules for pre
 **So the median is at the floor, and the p99 mostly misses by one near round trip.** We traced two further spells. In each, one word split, and most slow searches fell in the next 0.7 s.
 They learned of the split from a lookup's answer, and so needed a newer far clock, which then left 25 ms late. Most others had a read go to another region.
 Four spells with a frozen vocabulary had p99s of 165 to 185 ms, but three networks shared the cores then, so they neither confirm nor refute that.
-If a retired word kept answering from its list for some seconds, the first clock might do. That needs a new model, and we did not build it.
+A retired word now [keeps answering from its list](the-askers-time.md#across-regions) for some seconds, so that the first clock does.
 
 With `--adapt --churn 100 --publishes 4 --seconds 150`, 24 words split and 8 peers were replaced, which is over fifty times the churn that we plan for. 36 of 5,578 searches waited for voters, and a newcomer's first 7 s
 would explain about half of them. That spell shared the cores too, and its p99 of 1.2 s is unexplained. In another, with 19 splits and no departure, none of 2,759 did.
