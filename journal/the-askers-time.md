@@ -45,7 +45,10 @@ The prototype had three threads and batches of 32, and two more changes that we 
 It saved no sample, and gossip and background writes rose, so we blame it for the further datagrams and part of the CPU: words probably split against stale means.
 
 The product has two threads and batches of 16. Two send about as fast as the peer's thread takes replies, and 3,000 peers with nine threads each would come close to Linux's default of 32,768 ids.
-**That form has not been timed on quiet cores, and the prototype still missed the target**, at about 0.45 of 96fc6b6's figures from other runs. Where no core is idle the threads can gain nothing.
+**That form has not been timed on quiet cores, and the prototype still missed the target**, at about 0.45 of 96fc6b6's figures from other runs.
+
+On few cores it gains little. Of 320 peers on four crowded cores, half had `--max-cores 1`. Their 517 searches took 7.9 ms on average, and the others' 524 took 7.3, for 1.7% more CPU since the start.
+One pair of runs of 120 peers at 250 searches a second, beside a build, was worse: a p50 of 5.9 ms against 4.1, a p99 of 14.7 against 13.1, and a tenth more CPU. Hard recall there was 0.979 against 0.983, with a standard error of about 0.004 each.
 
 ## The roofline
 
@@ -73,4 +76,5 @@ That clock guards against a frozen successor that has missed the handover. But a
 from before the search, which the first clock covers. So such a redirect now keeps its clocks, and a network of several regions keeps a retired list for 3 s, while gossip spreads. `proving.pml` breaks if a deleted list is trusted so.
 
 With both, `bench/regions.py` gave a p99 of 154 ms, and 159 with 0.1% loss, against targets of 160 and 170. That is one spell each, on four cores of a crowded machine, and we did not note whether a word split in them.
+Their hard recall was 0.961 and 0.968, against 0.978 and 0.980 before, of about 250 queries each. That is why we ran the larger pair above.
 The simulator shows the gain for a search that meets the word. Among 60,000 peers gossip takes over 3 s, so the last to hear will still pay.
