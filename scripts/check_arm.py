@@ -30,7 +30,6 @@ FORMS = {
     "lossy.jp2": "",
     "lossy.jxl": "[effort=3]",
     "lossless.jp2": "[lossless]",
-    "deep.png": "[bitdepth=16]",
     "cmyk.jpg": "",
     "p3.jpg": "",
 }
@@ -64,6 +63,7 @@ def make_forms(photograph: Path, folder: Path) -> None:
         profile = ["--export-profile", Path(form).stem] if form.startswith(PROFILES) else []
         target = f"{folder}/{stem}-{form}{options}"
         subprocess.run(["vips", "thumbnail", photograph, target, "1100", *profile], check=True)
+    subprocess.run(["vips", "colourspace", f"{stem}-plain.png", f"{stem}-deep.png", "rgb16"], cwd=folder, check=True)
 
 
 def digest_here(picture: Path) -> str:
@@ -105,7 +105,7 @@ def main() -> int:
 
     print(re.sub(r"^(digest|answer) .*\n", "", printed, flags=re.M))
     there = dict(re.findall(r"^digest (\S+) (\w+)", printed, flags=re.M))
-    for form in ("original.jpg", *FORMS):
+    for form in ("original.jpg", "deep.png", *FORMS):
         alike = [there.get(name) == digest for name, digest in here.items() if name.endswith(f"-{form}")]
         print(f"{form:16} {sum(alike)} of {len(alike)} have the same id")
     answers = re.findall(r"^answer (\{.*)", printed, flags=re.M)
