@@ -12,7 +12,7 @@ DEB_PACKAGES := dpkg-dev file
 TEST_PACKAGES := $(DEMO_PACKAGES) $(DEB_PACKAGES) python3-jsonschema spin gcc python3-pytest python3-numpy \
   python3-pytest-xdist chromium chromium-driver python3-selenium iproute2 nftables systemd curl openssl \
   python3-pip python3-wheel miniupnpd-nftables
-BUG_TEST_PACKAGES := $(TEST_PACKAGES) python3-pil imagemagick fonts-dejavu-core squashfs-tools e2fsprogs
+SYSTEM_TEST_PACKAGES := $(TEST_PACKAGES) python3-pil imagemagick fonts-dejavu-core squashfs-tools e2fsprogs
 LINT_PACKAGES := clang-format-19 clang-tidy-19 mypy python3-numpy python3-selenium
 
 CXX_FILES = $(shell find src tests bench -name '*.cpp' -o -name '*.h')
@@ -20,7 +20,7 @@ TYPED_PYTHON = $(shell find $(wildcard scripts bench python) -name '*.py' -not -
   $(shell find tests/promises -name '*.py' -not -name 'test_*')
 RUFF ?= $(or $(shell command -v ruff),build/ruff/bin/ruff)
 
-.PHONY: programs configure test test-bugs sanitize lint format demo bench profile deb deb-arm64 test-arm64 clean
+.PHONY: programs configure test test-system sanitize lint format demo bench profile deb deb-arm64 test-arm64 clean
 
 programs: configure
 	ninja -C build -j $(JOBS) programs
@@ -29,17 +29,17 @@ configure:
 	@scripts/install-packages $(BUILD_PACKAGES)
 	@cmake --preset release >/dev/null
 
-# ALSO may name `bugs`, which needs root, and `lint`.
+# ALSO may name `system`, which needs root, and `lint`.
 test: programs
-	@scripts/install-packages $(TEST_PACKAGES) $(if $(filter bugs,$(ALSO)),$(BUG_TEST_PACKAGES)) \
+	@scripts/install-packages $(TEST_PACKAGES) $(if $(filter system,$(ALSO)),$(SYSTEM_TEST_PACKAGES)) \
 	  $(if $(filter lint,$(ALSO)),$(LINT_PACKAGES))
 	ninja -C build -j $(JOBS) mosaic-later level-samples
 	@$(PYTHON) scripts/run_checks.py --also $(ALSO)
 
 # These mostly wait for the peers' own timers, so many run at once.
-test-bugs: programs
-	@scripts/install-packages $(BUG_TEST_PACKAGES)
-	$(PYTHON) -m pytest tests/bugs --dist loadgroup --numprocesses $$(($(JOBS) * 3 / 4))
+test-system: programs
+	@scripts/install-packages $(SYSTEM_TEST_PACKAGES)
+	$(PYTHON) -m pytest tests/system --dist loadgroup --numprocesses $$(($(JOBS) * 3 / 4))
 
 # The tests again, under the address and undefined-behaviour sanitizers and then the thread sanitizer.
 # No test reads the output of a peer in the background, so the sanitizers write to files, and any such file is a failure.

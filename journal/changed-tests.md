@@ -34,7 +34,7 @@ No fault test had a limit, a timing or a seed loosened.
 | [Python's `replace`](bugs/python-replace-removes-other-works.md) | It accepts a refusal, and tries one more call. | The fix is a refusal. | as strict |
 | [shared key](bugs/K3-shared-key-hides-an-image.md) | It accepts a refusal of the second image, which must then be absent. | The fix is a refusal. | as strict on loss; that image cannot be published |
 
-## `tests/bugs` against the scripts
+## `tests/system` against the scripts
 
 These were weaker than their scripts. The same model tightened them, and [a later reviewer](#from-7cd1ae6-on) has checked that. Each passed once afterwards.
 
@@ -46,7 +46,7 @@ These were weaker than their scripts. The same model tightened them, and [a late
 | two old disks; the largest machine | They could pass with no acknowledged write to check. The first did. |
 
 Three variants of scripts have no test: a network that shrinks from 364 peers, a damaged disk beside swapped addresses, and a replacement that its deadline cuts short before an edit.
-The alert for damage has no test in the repository. Without root, all of `tests/bugs` is skipped.
+The alert for damage has no test in the repository. Without root, all of `tests/system` is skipped.
 
 ## Promises that became weaker
 
@@ -83,7 +83,7 @@ It wrote none of the changes. The review ends at that commit. The verdicts are f
 | --- | --- | --- | --- |
 | `removed_images_leave_a_holder_with_a_slow_disk` | Images have 48 or 300 descriptors, where they had 100. The limit is still 60 s. | 300 was an expected failure until [its fix](bugs/K7-removed-data-on-suspended-holder.md). | stricter |
 | `RemovalBesideASlowDisk.*` | One test, in its first form: the disk stays slow, and no posting may remain. | The two allowed that bug. | stricter |
-| `test_frozen_clock.py` | The clock leaves out 10 s, not 9, so less of the lease has run out. | shared with a new test | stricter |
+| `test_frozen_machines.py` | The clock leaves out 10 s, not 9, so less of the lease has run out. | shared with a new test | stricter |
 | `64_racing_replacements…`, bad lines, full stores, grey TIFFs, HEIC, 30 copies, a broken-off removal | They are no longer expected to fail. Their limits are the same. | fixes | stricter |
 | `ThoseWhoseTurnDoesNotCome…` | The racers name the images that they replace. | Plain ones now all succeed, which a new test demands. | as strict |
 | `MoreExcludedCopiesThanALookupReturns…` | The copy must be found among 300, and `partial` is due among 1,600. | The limit rose. | stricter |
@@ -91,7 +91,7 @@ It wrote none of the changes. The review ends at that commit. The verdicts are f
 | `Voters.APeerThatCannotSync…` | Among four or five it must keep its seats. Six peers are added. The restart of all must still work. | Losing the seat was a bug. | as strict |
 | `LostRange.IsRebuilt…` | It compares the lineage's root, not its digest. | A recovery of key 0 now adds a mark, as a restart of all does. | Stricter for 10 peers. **Looser** for 60, where it allows a mark. A new test demands that mark. |
 | `FrozenDisk.*` | They ask whether the disk has stalled, and no longer whether datagrams stop. | A stalled peer's [searches pass](bugs/stalled-disk-hangs-requests.md). `StalledDisk.*` has the silence. | As strict. A test on real peers bounds the memory again, which closes the gap above. |
-| `test_stalled_disks.py` | Publishes have 1,000 descriptors, not 2,000. A wait of 5 s after the founding came and went. | Those of 2,000 were all refused. The wait avoided [a bug](bugs/saving-the-membership-waits-for-a-stalled-disk.md) that is fixed. | stricter |
+| `test_disks.py` | Publishes have 1,000 descriptors, not 2,000. A wait of 5 s after the founding came and went. | Those of 2,000 were all refused. The wait avoided [a bug](bugs/saving-the-membership-waits-for-a-stalled-disk.md) that is fixed. | stricter |
 | `rescanned_pages_keep_their_own_texts` | Only the withdrawn page may lack its thumbnail. | It asserted a bug. | as strict |
 | `the_right_to_found…` | The folder whose right expires is a new one, not a copy. | A copy now has no right at all, so the expiry would go untested. | as strict |
 | a quote cut short, the cache of the last release, copied folders, `Signal`, `ConfirmationRules` | a second bad line, other lines of the cache, more cases | | as strict, or stricter |
@@ -118,7 +118,7 @@ The reviewer added these tests, which [the next one](#from-7cd1ae6-on) has check
 | removed postings on a bad line | `test_bad_lines.py`, expected to fail |
 | a rotten file without the cache, or as BMP | `test_broken_downloads.py`, expected to fail. Without the cache it takes `--name-prefix`, since a plain sync then keeps the sound image. |
 | a picture that is rescanned and renumbered | `test_rescanned_and_moved.py`, expected to fail |
-| removals while all but two peers are full | `test_full_stores.py`, which may fail. It passed 5 runs of 5, so it has not been seen to show the bug. |
+| removals while all but two peers are full | `test_full_disks.py`, which may fail. It passed 5 runs of 5, so it has not been seen to show the bug. |
 | one slow peer of three, or two of four | `test_bad_lines.py`, which **passes**. Going on without them would break promise 1, so it demands `busy`, no wrong answer, and writes once the lines are sound. |
 
 After that review, f04db77 changed the tester's test of `recover` on a full disk. It had let the first `recover` succeed, and now needs it to fail with the cause, and the second to lose nothing.
@@ -239,7 +239,7 @@ These changed since they [failed on busy cores](bugs/tests-take-a-wait-for-a-cor
 | test | change | verdict |
 | --- | --- | --- |
 | all with the mark `needs_prompt_cores` | They run at a higher priority than other tests. | As strict: their own limits, timing and workload are the same. |
-| `test_backing_out.py`, `test_a_removal_by_name_passes_beside_a_publish_that_full_peers_refuse` | They fill until publishes are refused for lack of room, where any `busy` was enough. | stricter |
+| `test_unfinished_replacements.py`, `test_a_removal_by_name_passes_beside_a_publish_that_full_peers_refuse` | They fill until publishes are refused for lack of room, where any `busy` was enough. | stricter |
 | `test_a_recovery_soon_after_a_start_asks_every_running_peer` | It judges the first round of searches that is complete, within the same 30 s, and not a further one. That further one had 1 unsure answer of 100, in one run. | Stricter on wrong answers, since no earlier round may miss an image. It no longer needs two complete rounds in a row. |
 | `test_the_old_image_stays_though_the_finisher_was_away` | It is expected to fail sometimes, for [an open bug](bugs/late-tombstone-undoes-a-backing-out.md). | Weaker, but `DeposedFinisher.BeginsNoTombstoneWithoutItsLease` now guards the check of the lease. |
 | the fixture of `Server` | It can stop serving before its end. | as strict |
@@ -263,7 +263,7 @@ These are looser than before, or assert something else:
 | `Spread.OldCopiesOnFullDisks…` | A forgotten entry may stay in a lone copy | Such a copy is [no longer pruned](floor.md). The tests of pruning went with their code |
 | four tests of twins that move | Texts stay with the names | Inodes are [no longer followed](sync-as-a-plan.md) |
 | many tests of syncs | They require a doubt, paste its advice, and then require the old result | The sync no longer guesses |
-| four sound sheets in `test_manifest_encodings.py`, and the mistyped row | They need `--only-encoding`, and the row takes its neighbour along | The bytes fit both readings |
+| four sound sheets in `test_manifests.py`, and the mistyped row | They need `--only-encoding`, and the row takes its neighbour along | The bytes fit both readings |
 | two real-peer tests of an edit that outlives a replacement | They require one listing | That now takes a `busy` replacement, which only simulated tests stage |
 | `test_recover_rebuilds_ranges_that_still_answer_reads…` | It allows `partial` until the network is healthy, and no miss at any time | Rebuilt ranges [mend](mending.md) |
 | `test_an_old_copy_undoes_no_removal…` | A listed image must be found unless it is marked `lost`, and the old copy must then have lacked its record. Only images that a survivor held must be listed or known as removed | The test was new, and wrongly assumed that two of seven disks hold every range |
@@ -298,10 +298,10 @@ It read the later ones as they came.
 | `TenTimesWhatTheLinesCarry`, `test_peers_that_all_publish_refuse_nothing…` | They were expected failures | stricter |
 | `AShortQueueOnTheWay…` | Lost deliveries close the door, where an empty retry account did | as strict, for the new signal |
 | `ProbesTravelWithTheCandidates` | Its image is no longer read early | stricter: it could not fail |
-| `test_raw_files.py` | A raw file with a preview is read, and one without is still refused | as strict |
+| `test_tiff_and_raw_files.py` | A raw file with a preview is read, and one without is still refused | as strict |
 | `DistantFill.*` | The filler must have every entry before it serves | stricter: the mutation `unanswered-page-skipped` passed them, since a later comparison fetched the page |
 | `AClosingMarkCountsForOneOpening` | It also restarts after the opening's checkpoint | stricter: `mark-counts-twice` passed it, since a second log voids a mark too |
-| `DroppedHolderKeepsItsDataWhileItIsListed`, `test_bad_machine_of_two.py` | one more step; no longer expected failures | stricter |
+| `DroppedHolderKeepsItsDataWhileItIsListed`, `test_bad_lines.py` | one more step; no longer expected failures | stricter |
 | tests of tombstones and old copies | Deletions are kept for a day. One test waits that long, and the others set their stores to the former hour | as strict, though only the store's own test runs with the default |
 | two tests of `CopyCounter` | They asserted that counts lag. `AgreesWithAFreshCountThroughRandomChanges` replaces them | stricter |
 | `ALargeNetworkBearsShorterQueues` | Its queue is 10 ms, not 3 | it follows a threshold that rose, and a new test requires 2 ms to shed nothing |

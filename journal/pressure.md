@@ -124,7 +124,7 @@ A client with 256 searches at once left the peer's other users 23%. We weighed t
 | A limit only while others are seen | An occasional user's first request meets the whole flood, and it may have no second |
 | Judge each request by the load that would be left if nobody asked more than its client | One number scales every limit and the pressure. It is 1 for a lone client or equal ones, so they see no change |
 
-`tests/bugs/test_flooding_client.py` floods one of four real peers, while a user on another address sends 90 searches and 10 publishes. One run each, on a busy machine:
+`tests/system/test_request_bounds.py` floods one of four real peers, while a user on another address sends 90 searches and 10 publishes. One run each, on a busy machine:
 
 | flood | the other user is served: 96fc6b6 | now | the flood is served: 96fc6b6 | now |
 | --- | --- | --- | --- | --- |

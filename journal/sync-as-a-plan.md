@@ -70,7 +70,7 @@ Two invariants are narrower than the model's: an added page may take a text that
 Former ids, concurrent writers, the undo file and `remove FOLDER` are tested only on real peers.
 
 The model had predicted a verdict for 358 older cases: 210 pass, 79 end in a doubt, 20 expect something that is gone, and 49 it could not judge. No case that it had passed met a new doubt or lost anything.
-Those in `tests/bugs` are now gathered in `test_sync_*.py`, nearly all under their old names, and each runs with and without the cache.
+Those in `tests/system` are now gathered in `test_sync_*.py`, nearly all under their old names, and each runs with and without the cache.
 
 ## Cost
 

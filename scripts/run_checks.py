@@ -54,9 +54,9 @@ def groups_for(also: list[str]) -> list[Group]:
         Stage("simulated", ["ctest", "--test-dir", "build", "-j{jobs}", "--output-junit", "{junit}"]),
     ]
     groups = [Group(9, computing), Group(6, [pytest_stage("peers", 1, "", ["tests"])])]
-    if "bugs" in also:
-        groups.append(Group(5, [pytest_stage("prompt-bugs", 1, "needs_prompt_cores", ["tests/bugs"])]))
-        groups.append(Group(12, [pytest_stage("waiting-bugs", 2.5, "not needs_prompt_cores", ["tests/bugs"])]))
+    if "system" in also:
+        groups.append(Group(5, [pytest_stage("prompt-system", 1, "needs_prompt_cores", ["tests/system"])]))
+        groups.append(Group(12, [pytest_stage("waiting-system", 2.5, "not needs_prompt_cores", ["tests/system"])]))
     return groups
 
 
@@ -117,7 +117,7 @@ def report(results: Path, stages_that_failed: list[str], needs_privileges: bool)
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--also", nargs="*", choices=["bugs", "lint"], default=[], help="bugs need root")
+    parser.add_argument("--also", nargs="*", choices=["system", "lint"], default=[], help="system tests need root")
     also = parser.parse_args().also
     shutil.rmtree(RESULTS, ignore_errors=True)
     RESULTS.mkdir(parents=True)
@@ -125,7 +125,7 @@ def main() -> int:
     failed = failed_stages(groups_for(also), cores)
     if "lint" in also:
         failed += failed_stages([Group(1, [Stage("lint", ["make", "lint", "JOBS={jobs}"])])], cores)
-    return 0 if report(RESULTS, failed, needs_privileges="bugs" in also) else 1
+    return 0 if report(RESULTS, failed, needs_privileges="system" in also) else 1
 
 
 if __name__ == "__main__":

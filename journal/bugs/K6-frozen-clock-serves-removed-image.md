@@ -45,5 +45,5 @@ The larger the network, the fewer lookups share a confirmation. Where each goes 
 We rejected a cheaper way, by reasoning: to keep a time that all peers share, send it with each question, and confirm only when it is ahead of the holder's. The asker may have been frozen on the same machine,
 and that time would be only as good as the drift and delays along which it spreads.
 
-**Tests.** `ConfirmationRules`, whose test of lookups, records and catalogues fails without the fix, `FrozenClock.AThawedHolderGivesNoConfirmedAnswerFromItsOldEpoch`, six mutations, and `tests/bugs/test_frozen_clock.py` on real peers.
+**Tests.** `ConfirmationRules`, whose test of lookups, records and catalogues fails without the fix, `FrozenClock.AThawedHolderGivesNoConfirmedAnswerFromItsOldEpoch`, six mutations, and `tests/system/test_frozen_machines.py` on real peers.
 Its test of similar images failed without the fix in only two runs of four at first, since the thawed clock jumped by a second and often ended the lease. It now jumps by a twentieth of that.

@@ -17,4 +17,4 @@ A link that has moved with its folder is known by that folder and its name. If s
 **Cost.** Some 45 bytes more in the cache for each file, which older versions pass over. A few more `statx` calls for each file, and one for each link of a file that has moved.
 Links that are all renamed between two syncs may have to be given alone.
 
-**Tests.** `tests/bugs/test_links_beside_renames.py`. Its five cases of hard links that were expected to fail now pass.
+**Tests.** `tests/system/test_links_beside_renames.py`. Its five cases of hard links that were expected to fail now pass.

@@ -16,4 +16,4 @@ what is noted of it, and so is treated just as a copy. And a picture has left a 
 A path with a line break is not kept, so a link to it can still count as the same file. A file that leaves a hard link behind when it moves counts as copied.
 A link that was [synced first](a-link-synced-first-takes-the-originals-place.md) still misled the cache, and [hard links](a-hard-link-inherits-the-originals-past.md) still can.
 
-**Tests.** The four tests of links in `tests/bugs/test_copies_and_links.py` failed without the fix, for both kinds. `tests/end_to_end/test_muddled_syncs.py` now also publishes copies and links between its steps.
+**Tests.** The four tests of links in `tests/system/test_copies_and_links.py` failed without the fix, for both kinds. `tests/end_to_end/test_muddled_syncs.py` now also publishes copies and links between its steps.

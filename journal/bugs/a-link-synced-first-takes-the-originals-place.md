@@ -11,4 +11,4 @@ It is fixed for symbolic links, and [**open for hard links**](a-hard-link-inheri
 
 **Cost.** A symbolic link that is made anew under another name is a new copy, so a removal by its old name does not follow it. One that is renamed is followed.
 
-**Tests.** The four cases of symbolic links in `tests/bugs/test_links_beside_renames.py` failed without the fix.
+**Tests.** The four cases of symbolic links in `tests/system/test_links_beside_renames.py` failed without the fix.

@@ -12,6 +12,6 @@ Conversely, a rescan that is saved as a new file at a path which the picture had
 
 **Cost.** One more line in the cache for each replaced listing.
 
-**Tests.** `tests/bugs/test_skips_after_a_rename.py`. Its `bug` cases and the one with a renamed folder failed without the fix. The last two tests guard removals that must still hold.
+**Tests.** `tests/system/test_skips_after_a_rename.py`. Its `bug` cases and the one with a renamed folder failed without the fix. The last two tests guard removals that must still hold.
 
 **Outcome.** Closed by [the sync that does not guess](../sync-as-a-plan.md). A new picture is skipped only if it has both the name and the look of a removed one. With one of the two, it fails and says what to do.

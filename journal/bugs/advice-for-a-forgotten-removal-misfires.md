@@ -12,4 +12,4 @@
 
 **Cost.** Two lines in the cache for each refused file. A `remove` of one file that finds no listing now loads the cache, which takes seconds if that knows millions.
 
-**Tests.** `test_a_refused_file_that_is_given_alone_gets_its_folders_name` and `test_removing_the_file_as_advised_succeeds` in `tests/bugs/test_advice_of_syncs.py` failed without the fix.
+**Tests.** `test_a_refused_file_that_is_given_alone_gets_its_folders_name` and `test_removing_the_file_as_advised_succeeds` in `tests/system/test_advice_of_syncs.py` failed without the fix.

@@ -13,7 +13,7 @@
 A kept name is ended by giving its file alone with all its texts, and with `--name` if the user chose that name. The first advice lacked that, as the tester of the clients' fixes, a model, found. Other advice to use `--name` says that it takes every image of the name.
 `shell_word` quotes each name or path in a command, also in those of `init` and of a missing publisher key.
 
-**Tests.** In `tests/bugs/test_removing_changed_folders.py`, the advice is now run by a shell. `test_a_changed_file_spares_a_copy_from_elsewhere`, `test_the_advice_can_be_pasted_into_a_shell`
+**Tests.** In `tests/system/test_removing_changed_folders.py`, the advice is now run by a shell. `test_a_changed_file_spares_a_copy_from_elsewhere`, `test_the_advice_can_be_pasted_into_a_shell`
 and `test_no_command_is_advised_where_each_would_take_a_sound_picture` failed without the fix, since no such advice was given. The quoting in the other messages has no test.
 
 **Cost.** Up to two more reads for a file that fails.

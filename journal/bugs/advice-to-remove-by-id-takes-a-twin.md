@@ -14,7 +14,7 @@ go to a stranger. The cache does not tell whether two pictures were in the folde
 
 **Cost.** None known.
 
-**Tests.** In `tests/bugs/test_advice_of_syncs.py`, `test_the_advice_of_a_refusal_spares_the_listing_of_a_file_that_has_not_changed` failed without the fix. It is the tester's, and now follows either advice.
+**Tests.** In `tests/system/test_advice_of_syncs.py`, `test_the_advice_of_a_refusal_spares_the_listing_of_a_file_that_has_not_changed` failed without the fix. It is the tester's, and now follows either advice.
 `test_a_form_may_be_corrected_in_place_beside_others_of_its_series` is expected to fail, and requires that the advice works.
 
 **Outcome.** Closed by [the sync that does not guess](../sync-as-a-plan.md). Unchanged files are no rivals, so the open case passes. The advice removes one listing, by `--under`.

@@ -16,7 +16,7 @@ The last tester of the clients, a model, showed that gap with the form of nginx'
 
 **What cannot be told.** A vocabulary that is cut exactly between two records, by a proxy which then states the shorter length. It is a valid, smaller seed.
 
-**Tests.** `tests/bugs/test_answers_of_proxies.py`. Nine cases of the commands and Python failed without the fix, and two are controls. The page's check has no test.
+**Tests.** `tests/system/test_proxies.py`. Nine cases of the commands and Python failed without the fix, and two are controls. The page's check has no test.
 
 **Cost.** Downloads fail behind a proxy that ends its bodies only by closing the connection.
 

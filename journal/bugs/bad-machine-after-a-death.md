@@ -35,4 +35,4 @@ Two more cases have only two machines running: [after the third has died](bad-ma
 Under the second rule a verdict can wait up to 4 s for the next probe. No format or protocol changes.
 
 **Tests.** We saw `BadMachine.ThatTurnsBadInTheMiddle…`, `…DoesNotOutvote…` and `…DoesNotTime…` each fail without its rule, and `Race.APaceGivesOneStrike…` without the first.
-`…IsNoExcuseForASlowPeer…` requires that a slow peer is still suspended on one, two and three machines. The case with a death in `tests/bugs/test_bad_machine_after_a_death.py` keeps its mark, and may fail.
+`…IsNoExcuseForASlowPeer…` requires that a slow peer is still suspended on one, two and three machines. The case with a death in `tests/system/test_bad_lines.py` keeps its mark, and may fail.

@@ -24,4 +24,4 @@ We left it out, since it stops all publishes where many succeed now, even when n
 **Fix.** Without a third machine, judges that share one convict without a probe only if they have most of the votes. That is half of [the rule for two machines](bad-machine-of-two.md).
 With a, a, b and b nobody is suspended. Searches are complete, and publishes wait for the line, as the floor of two machines requires anyway.
 
-**Test.** The first of `tests/bugs/test_bad_machine_of_two.py`, which had failed in 5 runs of 5, and now passed in 4 of 4.
+**Test.** The first of `tests/system/test_bad_lines.py`, which had failed in 5 runs of 5, and now passed in 4 of 4.

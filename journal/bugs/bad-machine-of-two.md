@@ -15,4 +15,4 @@ It is the only one that could decide an epoch alone. A floor of two machines sti
 **A wrong first try** also counted the accused's own strikes against those judges, as the full jury does. Two machines 400 ms away then convicted twelve sound peers in turn:
 `Spread.MachinesThatAreFarEnoughToBeSlow…` reached epoch 139, where it allows 20.
 
-**Tests.** Four rows of `Verdict.FollowsEachRule`, and the second of `tests/bugs/test_bad_machine_of_two.py`, which had failed in 5 runs of 5, and now passed in 4 of 4.
+**Tests.** Four rows of `Verdict.FollowsEachRule`, and the second of `tests/system/test_bad_lines.py`, which had failed in 5 runs of 5, and now passed in 4 of 4.

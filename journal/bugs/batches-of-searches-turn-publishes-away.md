@@ -35,4 +35,4 @@ flood's 15 s are lost. That is [K15](K15-slow-return-after-full-lines.md).
 
 **Cost.** With the fixes to clean-up, perhaps 3% of the goodput in that row. One more exponential for each look at the door, not timed.
 
-**Tests.** `AdmissionTest.BatchesOfSearchesKeepWritesWaitingOnlyUntilTheyAreUsual`, for batches of 2 to 100, which we saw fail without the fix. `tests/bugs/test_batches_of_searches.py` on real peers, whose first form failed in 3 runs of 3.
+**Tests.** `AdmissionTest.BatchesOfSearchesKeepWritesWaitingOnlyUntilTheyAreUsual`, for batches of 2 to 100, which we saw fail without the fix. `tests/system/test_request_bounds.py` on real peers, whose first form failed in 3 runs of 3.

@@ -9,4 +9,4 @@ because at boot the old address may merely be late. A `listen` that this start g
 
 **Cost.** Such a peer listens on all of its machine's addresses, though it was told to use one. It logs a warning.
 
-**Test.** The tester's script, among `tests/bugs`, since it needs a network namespace.
+**Test.** The tester's script, among `tests/system`, since it needs a network namespace.

@@ -22,10 +22,10 @@ and a plain publish that began after 10 s missed its limit of 5 s. A plain publi
 **Weighed and not tried.** The second could give up on seeing a live namesake with a tombstone for its own listing, which needs no read. But it cannot tell a replacement that is under way from one that has failed,
 so a sync could no longer [back out](backing-out-of-a-replacement-loses-both.md) of one.
 
-**Cost.** The rival waits for a winner in vain before its turn. Racers that all bring the listed image with `unless_removed` each need a turn, and can be `busy`. The tester of the last fixes to the peers, a model, had 12 of 24 such requests refused with four racers 200 ms away, and none before the fix (`test_careful_racers.py`, an expected failure).
+**Cost.** The rival waits for a winner in vain before its turn. Racers that all bring the listed image with `unless_removed` each need a turn, and can be `busy`. The tester of the last fixes to the peers, a model, had 12 of 24 such requests refused with four racers 200 ms away, and none before the fix (`test_racing_replacements.py`, an expected failure).
 In its 400 mixed races, undone replacements fell from 53 to 2, and races with a refused new image rose from 19 to 53. We kept the fix, since a wrong answer is worse. No format has changed.
 
 **Tests.** `OverlappingWrites.ARepublishThatMayUndoNoRemovalStandsInForNoReplacement`, with the mutation `careful-republish-stands-in`. `ARepublishThatMayUndoNoRemovalBacksOutOfAnUnfinishedReplacement` guards backing out.
-`ARepublishThatMayUndoNoRemovalWouldUndoNoAcknowledgedReplacement` shows what remains, and is skipped. `test_careful_republish_in_a_race.py`, the tester's script, may still fail.
+`ARepublishThatMayUndoNoRemovalWouldUndoNoAcknowledgedReplacement` shows what remains, and is skipped. `test_racing_replacements.py`, the tester's script, may still fail.
 
 **Outcome.** Fixed: [a replacement must hit](../judging-tombstones.md), and goes round again if the republish has outrun its tombstone. That needs no further read. None of the 76 overlaps loses the new image. Careful racers [can still be `busy`](few-distant-racers-are-busy.md).

@@ -29,7 +29,7 @@ in its answer to the tombstone, which does take detours. That changes the protoc
 
 **Cost.** One more read, of every holder, for a removal without a name. It waits up to 1.5 s for a silent holder, each time, for as long as the path to it is broken. And a second sending of the record for a publish that such a removal overtakes. The objection `t` and one field are new.
 
-**Tests.** `tests/bugs/test_removals_by_id.py`, which failed for the tester before the fix, and `RemovalRaces.TheCatalogueAgreesWithTheRecordOnceAPublishAndARemovalByIdAreAnswered`, which failed without it.
+**Tests.** `tests/system/test_racing_removals.py`, which failed for the tester before the fix, and `RemovalRaces.TheCatalogueAgreesWithTheRecordOnceAPublishAndARemovalByIdAreAnswered`, which failed without it.
 The mutations are `listing-slips-under-a-removal` and `removal-reads-one-holder`. The late records that `RemovalRaces` delivers by hand now carry the new field, so that they are still stored.
 
 **Outcome.** Fixed: the tombstone [names what its writer has read](../judging-tombstones.md), and the first holder hands over the rest. The read of every holder is gone, with its wait. The test is now `RemovalOfALateListing.DoesSoIfTheFirstHoldersAnswerIsLate`, and the mutation `removal-guesses-names`.

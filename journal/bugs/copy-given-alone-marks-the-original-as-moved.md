@@ -12,4 +12,4 @@
 
 **Cost.** The old file is decoded, [once for each file that asks](moved-document-reads-its-successor-once-a-page.md), if a picture arrives under a new name while that file has changed and is not part of the command. It was not timed.
 
-**Test.** `test_a_removal_holds_although_a_copy_was_published_alone` in `tests/bugs/test_copies_and_links.py` failed without the fix. Its upgrade is made by renaming the cache to that of features 2.
+**Test.** `test_a_removal_holds_although_a_copy_was_published_alone` in `tests/system/test_copies_and_links.py` failed without the fix. Its upgrade is made by renaming the cache to that of features 2.

@@ -9,5 +9,5 @@ damage at its start, before HTTP answers.
 
 **Cost.** The alert lasts until the peer is restarted or the alert is silenced, and not for an hour.
 
-**Test.** `tests/bugs/test_alerts.py` applies the rule to a real peer's first scrape. It does without Prometheus, and so accepts only a rule that compares the metric itself.
+**Test.** `tests/system/test_health.py` applies the rule to a real peer's first scrape. It does without Prometheus, and so accepts only a rule that compares the metric itself.
 It failed with the former rule put back.

@@ -23,6 +23,6 @@ A listing with inherited texts keeps its tombstones through amendments, so a hol
 since the text may have come from another of them.
 
 **Tests.** `OverlappingWrites.TheNextReplacementKeepsAnEditThatOutlivedTheFirst` and `.ARepeatedReplacementKeepsTheEditsOfBothListings` try every overlap, and both failed with `catch_up` turned off.
-`.ARepeatedReplacementKeepsItsTextsIfTheOldImageWasPublishedAnew` guards against the first rejected idea. `tests/bugs/test_repeated_replacements.py` races real peers.
+`.ARepeatedReplacementKeepsItsTextsIfTheOldImageWasPublishedAnew` guards against the first rejected idea. `tests/system/test_unfinished_replacements.py` races real peers.
 
 **Outcome.** No edit outlives an acknowledged replacement any more, since that [must hit](../judging-tombstones.md). What remains needs one that ended `busy`.

@@ -14,4 +14,4 @@ But then a founder on a rolled-back disk would wait for newcomers and found a se
 
 **Cost.** An empty folder with nobody to ask joins any working network with its secret that calls it, even an earlier one. If its invite names others, it waits 5 s first.
 
-**Test.** `test_an_emptied_peer_whose_invite_leads_to_nobody_is_found_by_the_others` in `tests/bugs/test_copied_folders.py`. Both cases failed on 7b15b5b, and pass on 9d7d5af.
+**Test.** `test_an_emptied_peer_whose_invite_leads_to_nobody_is_found_by_the_others` in `tests/system/test_restarts_of_all.py`. Both cases failed on 7b15b5b, and pass on 9d7d5af.

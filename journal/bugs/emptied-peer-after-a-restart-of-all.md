@@ -12,4 +12,4 @@ It never joined, and the others waited for its vote. 9d7d5af does not have it.
 **Cost.** Such a network starts 5 s later than with a better invite. The folder may follow peers that a restore has missed, if they are enough to undo it, as it would if its invite named them.
 A peer that waits for a founding joins an earlier network with its secret that calls it, as its founder already did.
 
-**Tests.** `Lineages.AnEmptyFolderWithNobodyToAsk…`, and the tester's `test_emptied_after_a_restart_of_all.py`.
+**Tests.** `Lineages.AnEmptyFolderWithNobodyToAsk…`, and the tester's `test_restarts_of_all.py`.

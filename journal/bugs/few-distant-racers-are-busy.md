@@ -24,4 +24,4 @@
 
 **Tests.** `Replacements.OfAFewDistantOnesOfTheListedImageAllSucceed`, and `test_four_with_the_image_that_the_name_has_all_succeed` on real peers.
 
-**Outcome.** The winner now gets the stored listing with its version, and needs one try. Racers that bring the listed image with `unless_removed` still [each need a turn](careful-republish-undoes-a-racing-replacement.md), which `test_careful_racers.py` shows.
+**Outcome.** The winner now gets the stored listing with its version, and needs one try. Racers that bring the listed image with `unless_removed` still [each need a turn](careful-republish-undoes-a-racing-replacement.md), which `test_racing_replacements.py` shows.

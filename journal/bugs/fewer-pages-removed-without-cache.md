@@ -11,5 +11,5 @@
 **Cost.** An earlier scan that is listed beside its rescan looks the same. If the cache does not know it, it stays, and is named, until the
 file is given alone.
 
-**Test.** `tests/bugs/test_renumbered_and_rescanned.py`: `test_a_sync_without_the_cache_keeps_the_pages_that_a_file_has_lost`. It failed
+**Test.** `tests/system/test_renumbered_and_rescanned.py`: `test_a_sync_without_the_cache_keeps_the_pages_that_a_file_has_lost`. It failed
 before the fix.

@@ -17,4 +17,4 @@ leftover name counts as a twin's, and hands its texts to the next picture at tha
 
 **Cost.** One line of the cache for each name that is left. Earlier versions ignore it.
 
-**Tests.** `test_a_file_keeps_its_texts_although_another_file_has_always_had_the_same_picture` in `tests/bugs/test_moves_and_twins.py`. The tester saw each case fail before the fix, and its control pass.
+**Tests.** `test_a_file_keeps_its_texts_although_another_file_has_always_had_the_same_picture` in `tests/system/test_moves_and_twins.py`. The tester saw each case fail before the fix, and its control pass.

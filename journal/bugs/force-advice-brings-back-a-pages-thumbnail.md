@@ -17,5 +17,5 @@ A sound file that was put back after its rotten state had been published was cal
 **Cost.** A TIFF, BMP or JPEG 2000 with a few wrong bits and a new time replaces the sound picture again. Whoever gave `--replace --force` to get thumbnails back needs a second command.
 No file is read a second time for the cache any more.
 
-**Tests.** The tests of a retouched document, a backup and a scratch in `tests/bugs/test_advice_of_syncs.py` failed without the fixes. Three cases of `test_broken_downloads.py` are expected failures again,
+**Tests.** The tests of a retouched document, a backup and a scratch in `tests/system/test_advice_of_syncs.py` failed without the fixes. Three cases of `test_broken_downloads.py` are expected failures again,
 each beside a new one that keeps the file's time. The rot of `test_muddled_syncs.py` now keeps it too.

@@ -18,5 +18,5 @@ Letting every founder listen for some seconds first: it slows each founding, and
 
 **Cost.** A folder that is copied to another place between `init` and its first start needs `init` again. The log says so.
 
-**Tests.** `test_a_founder_put_back_to_before_its_first_start_founds_no_second_network` in `tests/bugs/test_copied_folders.py` failed on 7b15b5b.
+**Tests.** `test_a_founder_put_back_to_before_its_first_start_founds_no_second_network` in `tests/system/test_restarts_of_all.py` failed on 7b15b5b.
 `test_the_right_to_found_is_used_up_expires_and_can_be_renewed` tested expiry on a copy, which would now fail for two reasons, so it makes that folder with `init`.

@@ -17,4 +17,4 @@ A tiled file with an unspecified channel before its alpha, which the first fix h
 
 **Cost.** The new ids, and the refusal of floats of 16 bits in planes. The speed of the new reader was not measured.
 
-**Tests.** `tests/bugs/test_tiff_planes.py`, `Viewer.GreyInPlanesMayBeAnyKindOfNumber` and `AlphaMayFollowAnotherPlaneAndBeMultipliedIn`. The tester saw the first fail, and we saw the other two fail with the extractor from before the fix.
+**Tests.** `tests/system/test_tiff_and_raw_files.py`, `Viewer.GreyInPlanesMayBeAnyKindOfNumber` and `AlphaMayFollowAnotherPlaneAndBeMultipliedIn`. The tester saw the first fail, and we saw the other two fail with the extractor from before the fix.

@@ -8,6 +8,6 @@
 
 **Fix.** The commands never delete it.
 
-**Tests.** `tests/bugs/test_large_cache.py` is the tester's case, with a cache that is padded. It failed without the fix.
+**Tests.** `tests/system/test_large_cache.py` is the tester's case, with a cache that is padded. It failed without the fix.
 
 **Cost.** The file is never compacted, and each `publish` loads all of it. So its disk, and the command's memory and start, grow without a bound. The tester of the clients' fixes, a model, measured 41 s and 640 MiB for a sync of three files with a made-up cache of 245 MiB, on busy cores.

@@ -8,4 +8,4 @@
 
 **Fix.** The search reads on, or is `partial`. The holder counts. See [room for listings](../room-for-listings.md#publishers-who-come-late).
 
-**Test.** `CrowdedImages.ASearchShowsEveryPublisherOnce`, `AnswersSayIfThereAreTooManyToShowOrToCount`, and `tests/bugs/test_crowded_images.py`.
+**Test.** `CrowdedImages.ASearchShowsEveryPublisherOnce`, `AnswersSayIfThereAreTooManyToShowOrToCount`, and `tests/system/test_crowded_images.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** A peer whose folder is so old that it knows none of today's peers waits until they serve again. If a restart of all needs its vote, its folder must be emptied.
 
-**Tests.** `Latecomers/Restore.LatecomersAtAddressesThatAreCalledChangeNothing`, which I saw fail without the fix, and `tests/bugs/test_lineages.py`.
+**Tests.** `Latecomers/Restore.LatecomersAtAddressesThatAreCalledChangeNothing`, which I saw fail without the fix, and `tests/system/test_lineages.py`.

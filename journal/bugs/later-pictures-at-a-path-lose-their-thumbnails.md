@@ -10,6 +10,6 @@
 
 **Cost.** None, since nothing was changed.
 
-**Test.** `test_new_pictures_at_the_old_path_have_thumbnails` in `tests/bugs/test_files_that_moved_on.py` is expected to fail.
+**Test.** `test_new_pictures_at_the_old_path_have_thumbnails` in `tests/system/test_files_that_moved_on.py` is expected to fail.
 
 **Outcome.** Closed by [the sync that does not guess](../sync-as-a-plan.md). A withdrawal follows the picture, its look and its listed name, and no longer a path's past. The open case passes.

@@ -9,4 +9,4 @@ first upgraded peer into its recovery.
 
 **Cost.** In a network that has once been recovered, a folder that loses this one note must be emptied.
 
-**Tests.** `Lineages.FoldersWithoutOneDoNotFollowAPeerThatRecoveredAlone`, which I saw fail without the fix, and `tests/bugs/test_lineages.py`.
+**Tests.** `Lineages.FoldersWithoutOneDoNotFollowAPeerThatRecoveredAlone`, which I saw fail without the fix, and `tests/system/test_lineages.py`.

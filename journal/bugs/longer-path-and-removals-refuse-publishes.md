@@ -23,4 +23,4 @@ A done mark that arrives during a visit now makes that a clean-up. `TidyingOverA
 A holder can have 8 messages of a handover in flight beside 8 of clean-up.
 
 **Tests.** We saw these fail without the fixes: `TidyingOverALongerPath.OfRemovalsRefusesNoPublish`, `TidyingWithoutAWord.StuckRemovalsRefusePublishesOnlyOnceTheyLast` and
-`Teams.AnUrgentBackgroundWriteDoesNotWaitBehindThoseThatTakeTurns`. `tests/bugs/test_longer_paths.py` runs it on real peers, and its first form failed in 4 runs of 4.
+`Teams.AnUrgentBackgroundWriteDoesNotWaitBehindThoseThatTakeTurns`. `tests/system/test_slow_lines.py` runs it on real peers, and its first form failed in 4 runs of 4.

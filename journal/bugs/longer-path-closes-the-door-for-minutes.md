@@ -25,4 +25,4 @@ The fix now makes no such extra reading. So that row is sensitive to chance: wit
 Seed 4 misses the 80% either way, with 74% and 78%. The needless resends remain, one datagram each. A path that becomes longer and also loses much still counts as a queue. No format or protocol changes.
 
 **Tests.** We saw `LongerPath.ResendsOfWhatWasOnlyLateAreNoSignOfAQueue` fail without the fix. `LongerPath.ThatAlsoLosesMuchIsAQueueThatOverflows` passes with and without it.
-The tester's case on real peers is in `tests/bugs/test_longer_paths.py`, and failed for the tester in 4 runs of 4.
+The tester's case on real peers is in `tests/system/test_slow_lines.py`, and failed for the tester in 4 runs of 4.

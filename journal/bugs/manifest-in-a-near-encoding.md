@@ -10,6 +10,6 @@
 
 **What cannot be told.** A wrong encoding that yields only other letters.
 
-**Tests.** `test_an_everyday_name_of_an_encoding_changes_no_text` in `tests/bugs/test_manifest_encodings.py`. Two cases failed before the fix, and the third is a control.
+**Tests.** `test_an_everyday_name_of_an_encoding_changes_no_text` in `tests/system/test_manifests.py`. Two cases failed before the fix, and the third is a control.
 
 **Cost.** None in formats or protocol.

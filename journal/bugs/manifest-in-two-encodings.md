@@ -13,7 +13,7 @@ In an encoding of one byte, so do three other characters, or a sign such as "©"
 
 **What cannot be told.** Two encodings within one line, two older encodings in one sheet, and a line in UTF-8 that has none of those signs. The last has an expected failure.
 
-**Tests.** `test_rows_in_two_encodings_are_refused` in `tests/bugs/test_manifest_encodings.py`. Three cases failed without the fix, three more with its first form, and two are controls.
+**Tests.** `test_rows_in_two_encodings_are_refused` in `tests/system/test_manifests.py`. Three cases failed without the fix, three more with its first form, and two are controls.
 
 **Cost.** A sound sheet is refused if a line has those signs by chance. The message names the line, and saving the sheet as UTF-8 ends that.
 The last tester of the clients, a model, found such lines in five encodings, as "PĂŞUNE" in windows-1250 and "AMANHÃ…" in windows-1252. They are valid UTF-8 too, and a looser rule would garble more, so the refusal stays, with an expected failure.

@@ -8,6 +8,6 @@
 
 **Fix.** The converter is flushed, and a failure of that refuses the manifest. File names in an older encoding go through the same function, which is the only use of iconv.
 
-**Tests.** `test_the_last_letter_needs_no_line_break_after_it` in `tests/bugs/test_manifest_encodings.py`. Both cases failed before the fix.
+**Tests.** `test_the_last_letter_needs_no_line_break_after_it` in `tests/system/test_manifests.py`. Both cases failed before the fix.
 
 **Cost.** None in formats or protocol.

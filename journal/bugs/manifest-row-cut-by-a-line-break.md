@@ -11,7 +11,7 @@
 **A regression and a gap,** found by the tester of the clients' fixes, a model. A short row for a picture without an ending was refused, and a second part with a comma was missed.
 Now a row whose file exists is never a part, and a part need not fit if the row before it is short. A cut in the last column whose second part has a comma still cannot be told from a bad row, and fails alone.
 
-**Tests.** `tests/bugs/test_broken_rows.py`. Five cases failed without their fix, and two are controls.
+**Tests.** `tests/system/test_manifests.py`. Five cases failed without their fix, and two are controls.
 
 **Cost.** A note or subheading that fits into the row beside it, or follows a short one, now stops the whole table, where it failed alone.
 

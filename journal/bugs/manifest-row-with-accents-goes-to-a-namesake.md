@@ -8,6 +8,6 @@
 
 **Fix.** One class follows a row's path on the disk. It takes the file that is spelled just as in the row, or else tries each part in all the spellings by which given files are matched. A row that then leads to two files is refused. A row that leads to a file is for no other, even one whose name looks the same.
 
-**Tests.** The tests of rows in `tests/bugs/test_manifest_encodings.py`. Eight of their ten cases failed before the fix; the other two have composed names on the disk.
+**Tests.** The tests of rows in `tests/system/test_manifests.py`. Eight of their ten cases failed before the fix; the other two have composed names on the disk.
 
 **Cost.** A folder is listed once if a row with accents or a percent sign is not found in it as spelled. The time was not measured. No format changes.

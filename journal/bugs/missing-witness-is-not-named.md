@@ -8,4 +8,4 @@
 
 **Fix.** An awaited peer without a row counts as lost too. It costs nothing.
 
-**Tests.** `tests/bugs/test_missing_witness_is_named.py`, from the tester's script, which we saw fail without the fix, and `CopyCounter.ASilentPeerIsLostThoughNoRouteNamesIt`.
+**Tests.** `tests/system/test_restarts_of_all.py`, from the tester's script, which we saw fail without the fix, and `CopyCounter.ASilentPeerIsLostThoughNoRouteNamesIt`.

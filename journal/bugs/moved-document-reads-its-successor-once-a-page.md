@@ -12,4 +12,4 @@
 
 **Cost.** None known. Each such file is still read once for each file that asks. So after a `chmod` of ten documents with one cover sheet, a new one that is given alone reads all ten, which took the tester 4.4 s.
 
-**Test.** `test_a_moved_document_is_published_soon` in `tests/bugs/test_files_that_moved_on.py` failed without the fix.
+**Test.** `test_a_moved_document_is_published_soon` in `tests/system/test_files_that_moved_on.py` failed without the fix.

@@ -32,5 +32,5 @@ A twin that is renumbered onto the other's name fails if their texts differ. Mov
 
 **Cost.** Four more lines in the cache for each file, some 90 bytes. `remove` reads the record of a duplicate too. No format or protocol changes.
 
-**Tests.** `tests/bugs/test_histories_of_files.py` has the tester's cases, and their `bug` variants failed without the fix. `test_twins_that_take_each_others_names_keep_their_own_texts` failed without the refusal.
+**Tests.** `tests/system/test_histories_of_files.py` has the tester's cases, and their `bug` variants failed without the fix. `test_twins_that_take_each_others_names_keep_their_own_texts` failed without the refusal.
 `test_a_sync_does_not_take_the_last_listing_of_a_picture_that_it_skips` relied on the wrong skip of a file that is renamed back, and now skips a removed twin.

@@ -8,6 +8,6 @@
 
 **Fix.** A picture [has arrived](file-with-a-twin-loses-texts-and-withdrawal.md) also if the cache says that it had left this name. It then takes the texts of a later listing whose file has vanished from the folder.
 
-**Tests.** `test_folders_may_be_renumbered_back_again` and `test_a_file_may_be_renamed_back_again` in `tests/bugs/test_moves_and_twins.py`. The tester saw each case fail before the fix, and its control pass.
+**Tests.** `test_folders_may_be_renumbered_back_again` and `test_a_file_may_be_renamed_back_again` in `tests/system/test_moves_and_twins.py`. The tester saw each case fail before the fix, and its control pass.
 
 **Cost.** It changes only the commands, and no format of the peers. Its time was not measured.

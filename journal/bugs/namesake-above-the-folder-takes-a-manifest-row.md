@@ -8,6 +8,6 @@
 
 **Fix.** One of the rows that fit there must be a path with a folder in it.
 
-**Tests.** `test_a_file_above_the_folder_does_not_take_a_row_of_its_manifest` in `tests/bugs/test_moves_and_twins.py`. The tester saw each case fail before the fix, and its control pass.
+**Tests.** `test_a_file_above_the_folder_does_not_take_a_row_of_its_manifest` in `tests/system/test_moves_and_twins.py`. The tester saw each case fail before the fix, and its control pass.
 
 **Cost.** It changes only the commands, and no format of the peers. Its time was not measured.

@@ -1,7 +1,7 @@
 # The only copy outside one machine is erased before its fill, if it is over an hour old
 
 **Outcome.** [The floor](../floor.md) ended all of it, and the pruning below is deleted with its tests. Such a copy is now filled on top, and no word splits while one machine is alone.
-`Handover.TheOnlyCopyOutsideOneMachineKeepsThePostingsOfAWordThatWouldSplitInItsAbsence` and `test_old_lone_copies.py` check that. The rest of this page is the way there.
+`Handover.TheOnlyCopyOutsideOneMachineKeepsThePostingsOfAWordThatWouldSplitInItsAbsence` and `test_lone_machines.py` check that. The rest of this page is the way there.
 
 **Found by** a fixer, a model, in the simulator, while it fixed [a wider bug](returning-holders-erase-the-only-copies-elsewhere.md). The tester of the core's fixes, a model, then showed it on real peers.
 

@@ -16,6 +16,6 @@ The file must now also be a `copy` of the scan, which costs a search for each th
 
 **Cost.** One line in the cache for each rescan. A sync with `--no-thumbnails` reads one more record for each earlier scan, and also withdraws the thumbnail of one that stays for want of `--replace`.
 
-**Tests.** `tests/bugs/test_thumbnails_under_old_names.py`. All but its controls and `test_other_files_keep_their_thumbnails` failed without the fix.
+**Tests.** `tests/system/test_thumbnails_under_old_names.py`. All but its controls and `test_other_files_keep_their_thumbnails` failed without the fix.
 
 **Outcome.** Closed by [the sync that does not guess](../sync-as-a-plan.md). A rename leaves no old name, and `--no-thumbnails` finds earlier scans by their look. Both open cases pass.

@@ -15,7 +15,7 @@ such a page is sent without it.
 it comes between the sync's look and its write under a new name, or after this machine has replaced the last listing. The picture is then
 published again. This is from reading, and was not run.
 
-**Test.** `tests/bugs/test_renumbered_and_rescanned.py`: `test_a_picture_that_was_put_back_survives_renumbering` and
+**Test.** `tests/system/test_renumbered_and_rescanned.py`: `test_a_picture_that_was_put_back_survives_renumbering` and
 `test_a_folder_that_was_put_back_is_synced_under_a_new_prefix`. It failed before the fix.
 
 **Cost.** More notes in the cache. It changes only the commands, and no format of the peers. Its time was not measured.

@@ -20,6 +20,6 @@ holder never hears of it. A client now gives way whatever its age. Two clients d
 **Options that lost.** Letting the newer run win, as after a restart: the original has the newer disk, and its operator did nothing.
 Writing the machine's id into the folder: it would refuse a folder that was moved, which is allowed, and clones often share that id.
 
-**Test.** `test_a_copy_of_a_running_folder_says_so_and_stops` in `tests/bugs/test_copied_folders.py`, for a holder and a client. Both failed on 9d7d5af and 7b15b5b, and the case of the gap on 134f4d3.
+**Test.** `test_a_copy_of_a_running_folder_says_so_and_stops` in `tests/system/test_restarts_of_all.py`, for a holder and a client. Both failed on 9d7d5af and 7b15b5b, and the case of the gap on 134f4d3.
 
 **Cost.** One more call when a peer hears of another run with its id. It was not measured.

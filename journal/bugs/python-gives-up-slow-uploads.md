@@ -8,6 +8,6 @@
 
 **Fix.** The body is sent in pieces, so the timeout bounds each pause.
 
-**Tests.** `tests/bugs/test_slow_uploads.py`, with a shorter timeout and a server that reads slowly. It failed without the fix. The tester's case takes minutes, and is not in the repository.
+**Tests.** `tests/system/test_slow_lines.py`, with a shorter timeout and a server that reads slowly. It failed without the fix. The tester's case takes minutes, and is not in the repository.
 
 **Cost.** None was measured.

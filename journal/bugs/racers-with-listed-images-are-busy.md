@@ -19,4 +19,4 @@ For another's the turn is useless, since `object_to_geometry` keeps a geometry o
 
 **Cost.** None, since nothing was changed.
 
-**Test.** `tests/bugs/test_racers_listed_elsewhere.py`, with an expected failure for each case. In our one run, 22 of 48 were `busy` beside own listings and 44 of 48 beside another publisher's. In the control none was.
+**Test.** `tests/system/test_racing_replacements.py`, with an expected failure for each case. In our one run, 22 of 48 were `busy` beside own listings and 44 of 48 beside another publisher's. In the control none was.

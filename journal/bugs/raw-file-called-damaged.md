@@ -8,7 +8,7 @@
 
 **Fix.** Before a TIFF whose directories cannot be read is called damaged or cut off, a bounded walk over them looks for sensor data. Only the message of a refusal changes, so no id does.
 
-**Tests.** `tests/bugs/test_raw_files.py`. Both makes failed before the fix.
+**Tests.** `tests/system/test_tiff_and_raw_files.py`. Both makes failed before the fix.
 
 **Cost.** None for files that are read.
 

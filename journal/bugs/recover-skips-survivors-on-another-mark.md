@@ -22,6 +22,6 @@ Lineages that have forked are left out as before, since one of them was given up
 The older disks follow even if the command then fails. `recover` at a restored peer fails until the missed one is stopped. `LineageStatement` has a new field. Nothing on the path of a search or write changes.
 
 **Tests.** `Ahead/SurvivorsOnTwoMarks.*` has one, two and three survivors on the newer mark, and recovers on either side. `Lineages.ARestoredNetworkRecovers…` has the restore.
-On real peers, `test_survivors_on_two_marks.py` has the tester's three cases, who saw them fail. I saw simulator tests fail with each of the mutations `recovery-upholds-nothing` and `recovery-leaves-a-running-disk-unread`.
+On real peers, `test_recover_beside_survivors.py` has the tester's three cases, who saw them fail. I saw simulator tests fail with each of the mutations `recovery-upholds-nothing` and `recovery-leaves-a-running-disk-unread`.
 
 **Outcome.** Such a survivor is still shut out, since neither side has the address of the other. But [`--rejoin`](../hand-ins.md) brings its publishes and removals along. `ShutOutSurvivor.*` replaces the expected failure.

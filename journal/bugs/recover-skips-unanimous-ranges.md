@@ -8,4 +8,4 @@
 
 **Cost.** `recover` also surveys such ranges when they are sound. Not measured.
 
-**Tests.** `ForcedRecovery.RebuildsRangesThatStillHaveLeasesButCanDecideNothing`, which I saw fail without the fix, and `tests/bugs/test_lineages.py`.
+**Tests.** `ForcedRecovery.RebuildsRangesThatStillHaveLeasesButCanDecideNothing`, which I saw fail without the fix, and `tests/system/test_lineages.py`.

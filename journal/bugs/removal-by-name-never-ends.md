@@ -18,6 +18,6 @@ A distant removal has time for about three such looks, which would often show th
 **Cost.** Four more round trips, in that first case only. A publish whose intent is sealed takes a new version and tries again.
 
 **Tests.** `Replacements.PublishesThatGetNoFurtherThanTheirIntentLetTheRemovalEnd`, which we saw fail without the fix. No test shows that the seals and the last look are needed; that is by argument.
-`tests/bugs/test_removals_beside_publishes.py` has both cases on real peers, the second as an expected failure.
+`tests/system/test_racing_removals.py` has both cases on real peers, the second as an expected failure.
 
 **Outcome.** The second case ends once the tombstones have caught the texts, since the next replacement [notes that it found the name empty](../judging-tombstones.md). A removal that never catches them is still `busy`.

@@ -21,6 +21,6 @@ range does not fit, and syncs every new write as any filling holder does. A full
 
 **Cost.** The small peer fills up to the mark at which it takes no more publishes, and keeps the tombstones of images that it never had for an hour. Such a range neither splits nor moves.
 
-**Tests.** `Spread.NoWriteIsSavedOnOneMachineOfThreeAndTheCountSaysSo`, `Spread.DeletionsReachASecondMachineWhicheverFullOneIsLeft` and `tests/bugs/test_small_newcomers.py`.
+**Tests.** `Spread.NoWriteIsSavedOnOneMachineOfThreeAndTheCountSaysSo`, `Spread.DeletionsReachASecondMachineWhicheverFullOneIsLeft` and `tests/system/test_full_disks.py`.
 The first now starts with 200 entries instead of 20, since an empty range does get its whole copy on a full peer.
 I saw the two C++ tests fail on the code before the fix.

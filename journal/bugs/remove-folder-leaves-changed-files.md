@@ -14,7 +14,7 @@ Files that have only swapped or shifted names within the folder do not fail.
 
 **What remains.** The cache of 9d7d5af has no names, so until the first sync after the upgrade an overwritten file's picture still stays with no remark. `test_removing_a_folder_tells_of_what_an_overwritten_file_held` is expected to fail. No fix was tried.
 
-**Tests.** `tests/bugs/test_removing_changed_folders.py`, of which seven cases failed before the first fix. Those of changed files now require the failure, and that its advice empties the catalogue.
+**Tests.** `tests/system/test_removing_changed_folders.py`, of which seven cases failed before the first fix. Those of changed files now require the failure, and that its advice empties the catalogue.
 `test_paths_that_serve_many_works.py` is the later tester's script, which failed for it. Its removal of a box may now exit with 1. `test_removes_a_folder_by_what_its_files_hold_now` was changed for the first fix, and is back as it was.
 
 **Cost.** One more read for each other image that a path has held, and an entry in memory for each change that the cache knows of. Neither was measured. The cache's format is the same.

@@ -13,5 +13,5 @@ name each folder that they leave out.
 
 **Cost.** `remove` reads every file in the bins and snapshots.
 
-**Test.** `tests/bugs/test_renumbered_and_rescanned.py`: `test_removing_a_folder_removes_what_was_published_from_its_bins` and
+**Test.** `tests/system/test_renumbered_and_rescanned.py`: `test_removing_a_folder_removes_what_was_published_from_its_bins` and
 `test_a_folder_that_is_taken_for_a_bin_is_named`. It failed before the fix.

@@ -20,7 +20,7 @@ removed one's name is refused too. The tests of syncs did just that with their s
 
 **Test.** `test_a_removed_file_stays_removed_when_it_is_both_changed_and_moved`, in `tests/end_to_end/test_moved_pictures.py`. Its first two cases failed before the fix,
 and `new file` is an expected failure.
-In `tests/bugs/test_rescanned_and_moved.py`, `test_the_rescan_of_a_removed_picture_is_refused_without_the_cache` failed without the second fix, and
+In `tests/system/test_rescanned_and_moved.py`, `test_the_rescan_of_a_removed_picture_is_refused_without_the_cache` failed without the second fix, and
 `test_a_withdrawn_thumbnail_stays_away_if_the_rescan_is_saved_elsewhere` is an expected failure.
 
 **Outcome.** Closed by [the sync that does not guess](../sync-as-a-plan.md). A removed or withdrawn picture's look stays in the network. Its rescan under any name is in doubt, or has no thumbnail.

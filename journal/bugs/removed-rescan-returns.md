@@ -12,7 +12,7 @@ the name, whose paths that release did note.
 **What cannot be told.** If only some pages were removed and the number of pages changes, nothing says which new page is the removed one,
 since the network keeps no features of it. All are published.
 
-**Test.** `tests/bugs/test_renumbered_and_rescanned.py`: `test_a_removed_document_stays_removed_when_rescanned_with_a_page_more` and
+**Test.** `tests/system/test_renumbered_and_rescanned.py`: `test_a_removed_document_stays_removed_when_rescanned_with_a_page_more` and
 `test_a_rescan_stays_removed_with_the_cache_of_the_last_release`. It failed before the fix.
 
 **Cost.** A new page of a document that was removed whole is skipped too. It changes only the commands, and no format of the peers. Its time was not measured.

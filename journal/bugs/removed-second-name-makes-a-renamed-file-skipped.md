@@ -17,5 +17,5 @@ With no sync between the removal and the rename, the name that this very command
 
 **Cost.** None known.
 
-**Tests.** `test_a_file_may_be_renamed_after_another_name_of_it_was_removed` and `test_a_removal_by_name_follows_a_file_that_has_a_second_name` in `tests/bugs/test_copies_and_links.py` failed without the fix.
-`test_a_file_may_be_renamed_straight_after_another_name_of_it_was_removed` in `tests/bugs/test_files_that_moved_on.py` failed without the second rule.
+**Tests.** `test_a_file_may_be_renamed_after_another_name_of_it_was_removed` and `test_a_removal_by_name_follows_a_file_that_has_a_second_name` in `tests/system/test_copies_and_links.py` failed without the fix.
+`test_a_file_may_be_renamed_straight_after_another_name_of_it_was_removed` in `tests/system/test_files_that_moved_on.py` failed without the second rule.

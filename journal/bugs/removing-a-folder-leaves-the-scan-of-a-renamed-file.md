@@ -12,4 +12,4 @@
 
 **Cost.** Two more reads for each file of a folder, and one for each scan that it has had.
 
-**Tests.** `test_removing_a_folder_takes_the_earlier_scan_of_a_renamed_file` in `tests/bugs/test_moves_and_twins.py`. The tester saw each case fail before the fix, and its control pass.
+**Tests.** `test_removing_a_folder_takes_the_earlier_scan_of_a_renamed_file` in `tests/system/test_moves_and_twins.py`. The tester saw each case fail before the fix, and its control pass.

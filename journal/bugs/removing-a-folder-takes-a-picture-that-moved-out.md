@@ -8,6 +8,6 @@
 
 **Fix.** It counts only if no other path has published it since. Otherwise it stays, and the command says that another image keeps the name.
 
-**Tests.** `test_removing_a_folder_spares_what_has_since_been_published_from_another` in `tests/bugs/test_moves_and_twins.py`. The tester saw each case fail before the fix, and its control pass.
+**Tests.** `test_removing_a_folder_spares_what_has_since_been_published_from_another` in `tests/system/test_moves_and_twins.py`. The tester saw each case fail before the fix, and its control pass.
 
 **Cost.** It changes only the commands, and no format of the peers. Its time was not measured.

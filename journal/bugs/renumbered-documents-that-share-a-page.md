@@ -17,5 +17,5 @@ scan that is set aside looks the same.
 
 **Cost.** Those refusals, unless a manifest gives all texts. A sync holds each shared page's listing in memory.
 
-**Tests.** `test_renumbered_documents_that_share_a_page_keep_their_titles` in `tests/bugs/test_moves_and_twins.py`, and the documents of
+**Tests.** `test_renumbered_documents_that_share_a_page_keep_their_titles` in `tests/system/test_moves_and_twins.py`, and the documents of
 `tests/end_to_end/test_muddled_syncs.py`. They failed without the fix.

@@ -18,7 +18,7 @@ that is still listed return would undo the removal of one of two duplicates.
 **What is left.** A picture that was taken out and replaced, and later comes back under that same name, is skipped and named, and the image
 in its place stays. If a sync is interrupted and its cache is then lost, a picture that was between two names is skipped and named too.
 
-**Test.** `tests/bugs/test_renumbered_and_rescanned.py`: `test_every_picture_of_the_folder_is_found_after_renumbering_back` and
+**Test.** `tests/system/test_renumbered_and_rescanned.py`: `test_every_picture_of_the_folder_is_found_after_renumbering_back` and
 `test_a_picture_that_two_files_held_moves_to_a_third`. It failed before the fix.
 
 **Cost.** More notes in the cache. It changes only the commands, and no format of the peers. Its time was not measured.

@@ -11,4 +11,4 @@ A file without a row counts only if it is as long as the image's file was, since
 
 **Cost.** While a folder has a broken file, each replacement takes a search, and one by an unlike picture waits until that file is mended or the changed one is given alone.
 
-**Tests.** `test_a_moved_picture_whose_file_fails_keeps_its_listing_and_texts` and `test_a_moved_picture_whose_file_is_skipped_stays_listed` in `tests/bugs/test_moves_and_twins.py`. The tester saw each case fail before the fix, and its control pass.
+**Tests.** `test_a_moved_picture_whose_file_fails_keeps_its_listing_and_texts` and `test_a_moved_picture_whose_file_is_skipped_stays_listed` in `tests/system/test_moves_and_twins.py`. The tester saw each case fail before the fix, and its control pass.

@@ -15,6 +15,6 @@ Before the repair existed, 10 of them kept their texts.
 
 **Cost.** The catalogue [can again differ from the records](catalogue-differs-from-records-after-recover.md). Steps 3 to 5 of the repair are now numbered 2 to 4 in its marks.
 
-**Tests.** `test_repair_after_recover.py` has the tester's script. In the simulator there are `AfterRecovery.ALostRecordLeavesItsEntryButNoPostings` and `TheCatalogueKeepsTextsThatTheRecordHasLost`. The mutation is `repair-overwrites-later-texts`.
+**Tests.** `test_forks.py` has the tester's script. In the simulator there are `AfterRecovery.ALostRecordLeavesItsEntryButNoPostings` and `TheCatalogueKeepsTextsThatTheRecordHasLost`. The mutation is `repair-overwrites-later-texts`.
 
 **Outcome.** A record now [gets those texts back](../mending.md) from the entry. The second test is `ARecordGetsBackTheTextsThatTheCatalogueKept`, and its mutation `old-copy-undoes-an-edit`.

@@ -16,6 +16,6 @@ even over one that was set on the listing which that ended.
 
 **Cost.** 35 bytes in a listing that has been amended.
 
-**Tests.** `OverlappingWrites.ARepeatedReplacementTakesOverOnlyWhatWasEdited` and `.AListingThatOutlivedItsReplacementStaysTheOlderThoughItIsSparedOnce`. Both failed before the fix. `tests/bugs/test_unedited_texts.py` has the case on real peers.
+**Tests.** `OverlappingWrites.ARepeatedReplacementTakesOverOnlyWhatWasEdited` and `.AListingThatOutlivedItsReplacementStaysTheOlderThoughItIsSparedOnce`. Both failed before the fix. `tests/system/test_listings.py` has the case on real peers.
 
 **Outcome.** An acknowledged replacement now [takes over the edit itself](../judging-tombstones.md). What is left needs one that ended `busy`.

@@ -10,4 +10,4 @@
 
 **Cost.** One read of a record for each such namesake. An unrelated picture at that path gets no thumbnail until `--force`, as after any replacement.
 
-**Test.** `test_a_withdrawn_thumbnail_stays_away_although_a_copy_of_the_folder_was_synced` in `tests/bugs/test_copies_and_links.py` failed without the fix.
+**Test.** `test_a_withdrawn_thumbnail_stays_away_although_a_copy_of_the_folder_was_synced` in `tests/system/test_copies_and_links.py` failed without the fix.

@@ -13,4 +13,4 @@ It keeps its own texts, and the old ones go. Keeping the old listing was conside
 
 **Cost.** One search for each such page.
 
-**Tests.** `test_a_rescan_that_first_lay_beside_its_original_takes_over_its_texts` in `tests/bugs/test_moves_and_twins.py`. The tester saw each case fail before the fix, and its control pass.
+**Tests.** `test_a_rescan_that_first_lay_beside_its_original_takes_over_its_texts` in `tests/system/test_moves_and_twins.py`. The tester saw each case fail before the fix, and its control pass.

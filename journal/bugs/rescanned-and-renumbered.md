@@ -17,6 +17,6 @@ Doubting only an image that has texts itself: the first run then removes the unt
 **Cost.** A sync with `--replace` makes one search for each changed picture, and any sync one for each new page of a document that has changed or shares a page. That was not timed. A file fails as `busy` while such a
 search is partial. Replacing a picture by a different one fails if the folder also has a copy of the old one, until the file is given alone. The rescan itself is published without texts.
 
-**Tests.** `tests/bugs/test_rescanned_and_moved.py`, whose cases of this bug failed without the fix. `tests/end_to_end/test_muddled_syncs.py` mixes renumberings with rescans, shared covers, rot,
+**Tests.** `tests/system/test_rescanned_and_moved.py`, whose cases of this bug failed without the fix. `tests/end_to_end/test_muddled_syncs.py` mixes renumberings with rescans, shared covers, rot,
 withdrawals, removals, lost caches and syncs that break off. After each sync no text may be wrong or lost; a refusal must repeat, and end once its advice is followed; and ordinary changes may not be refused.
 It was written first, and all six of its runs failed before these fixes.

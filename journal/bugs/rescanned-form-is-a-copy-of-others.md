@@ -40,7 +40,7 @@ picture with a label on the query would look just like a form.
 **What remains.** One pair in 22 on a form and one in 25 on a stand is still a copy, so a large collection on one form will show some for most queries. A small object on a stand differs no more than a label on a photograph does.
 The forms are drawn, in five typefaces and with no handwriting. Shots of scenes were not run again; a further sum cannot make them copies, but may cost true shots of a flat thing. No command removes anything on a verdict any more.
 
-**Tests.** `SlipsWithAnotherEntryInEachFieldAreTwo` failed without the fix. The stand has only the measurement above. `tests/bugs/test_lookalikes.py` has an expected failure for each of a form, a stand and a shot.
+**Tests.** `SlipsWithAnotherEntryInEachFieldAreTwo` failed without the fix. The stand has only the measurement above. `tests/system/test_verdicts_and_regions.py` has an expected failure for each of a form, a stand and a shot.
 Each also requires the true copy to come first.
 
 ## A further attempt, not kept

@@ -16,6 +16,6 @@ In both cases the command fails as unfinished.
 **Cost.** After a slow round a recovery calls the survivors up to three more times, and their writes wait meanwhile. No format changes.
 
 **Tests.** `Invitations.AreRenewedForAPeerThatRestartsWhileAnotherIsAwaited`, which I saw fail with the mutation `invitations-are-not-renewed`, and `Invitations.LastAnewWhenTheyAreRepeated`.
-On real peers, `test_restarts_during_recover.py` is the tester's, who saw it fail.
+On real peers, `test_recover_beside_survivors.py` is the tester's, who saw it fail.
 
 **Outcome.** A peer that is shut out in either way now brings its records along with [`--rejoin`](../hand-ins.md).

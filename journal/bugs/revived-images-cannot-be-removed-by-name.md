@@ -31,6 +31,6 @@ Its intents and postings have the era's lowest version, so they beat what the lo
 **What remains.** A peer hears of a recovery with the rebuilt range's first route, which comes once a holder has filled. A removal by name before that can be 404 for an image that is about to return.
 The catalogue [does not list a revived image](catalogue-differs-from-records-after-recover.md) whose removal it has kept.
 
-**Tests.** `Seeds/AfterRecovery.*` chooses its images by where they lie, so it always revives some. `test_repair_after_recover.py` has the tester's script, on real peers. The mutations are in `recovery_repair.toml`.
+**Tests.** `Seeds/AfterRecovery.*` chooses its images by where they lie, so it always revives some. `test_forks.py` has the tester's script, on real peers. The mutations are in `recovery_repair.toml`.
 
 **Outcome.** That repair has been [replaced](../mending.md). Such an image now stays removed, so the early 404 is right. A write by name waits only for the range of its own shard.

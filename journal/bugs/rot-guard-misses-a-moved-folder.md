@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Test.** `test_a_rotten_file_fails_although_its_folder_has_moved` in `tests/bugs/test_copies_and_links.py` failed without the fix.
+**Test.** `test_a_rotten_file_fails_although_its_folder_has_moved` in `tests/system/test_copies_and_links.py` failed without the fix.

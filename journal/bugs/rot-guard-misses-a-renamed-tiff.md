@@ -12,4 +12,4 @@
 
 **Cost.** One more line in the cache for each image of a TIFF, BMP or JPEG 2000.
 
-**Test.** `test_a_rotten_tiff_fails_although_it_was_renamed` in `tests/bugs/test_files_that_moved_on.py` failed without the fix.
+**Test.** `test_a_rotten_tiff_fails_although_it_was_renamed` in `tests/system/test_files_that_moved_on.py` failed without the fix.

@@ -8,6 +8,6 @@
 
 **Fix.** Among those, the row that gives more of the file's path wins, and the other fails.
 
-**Tests.** `test_the_row_of_a_deleted_file_yields_wherever_the_manifest_is` in `tests/bugs/test_chosen_files.py`. Its four cases failed before the fix.
+**Tests.** `test_the_row_of_a_deleted_file_yields_wherever_the_manifest_is` in `tests/system/test_manifests.py`. Its four cases failed before the fix.
 
 **Cost.** None.

@@ -9,7 +9,7 @@ other pages' old scans were enough for that.
 
 **Fix.** An earlier image whose position the cache knows counts only for the page in that position.
 
-**Test.** `tests/bugs/test_renumbered_and_rescanned.py`: `test_a_removed_page_stays_removed_when_the_sync_is_repeated`. It failed before the
+**Test.** `tests/system/test_renumbered_and_rescanned.py`: `test_a_removed_page_stays_removed_when_the_sync_is_repeated`. It failed before the
 fix.
 
 **Cost.** It changes only the commands, and no format of the peers. Its time was not measured.

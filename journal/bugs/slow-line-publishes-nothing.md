@@ -8,6 +8,6 @@
 
 **Fix.** After a late write the limit is twice the time that it took, up to the request's timeout of 70 s, and the patience begins again. A write that reaches that timeout advises fewer `--jobs`.
 
-**Tests.** `test_a_write_that_the_line_made_late_does_not_use_up_the_patience` in `tests/bugs/test_slow_uploads.py` failed without the fix.
+**Tests.** `test_a_write_that_the_line_made_late_does_not_use_up_the_patience` in `tests/system/test_slow_lines.py` failed without the fix.
 
 **Cost.** Where a peer answers `busy` only after a write's limit, a command can take up to three more tries, each with its patience, before it fails. On a slow line each job's first write is still sent twice.

@@ -14,6 +14,6 @@ The split went on from there, and deleted what had been published below the chec
 **So it was undone.** The wrong guess was that any two copies can be merged. That holds for single entries, but a checkpoint speaks of the entries beside it, and so may other marks. Leaving out that one kind was not tried, since there was no time to check the others.
 The old loss at least follows a command whose operator has accepted loss, and spares what is written where the recovery is known.
 
-**Tests.** `Invitations.WouldKeepASmallRecoveryThatFailedFromTakingEffectLater` is the expected failure. `test_overruled_holders.py` is the tester's script, which failed for it with the merging.
+**Tests.** `Invitations.WouldKeepASmallRecoveryThatFailedFromTakingEffectLater` is the expected failure. `test_forks.py` is the tester's script, which failed for it with the merging.
 
 **Outcome.** Overruled copies are now [handed in](../hand-ins.md): their records are merged, and the rest is recomputed. `LateRecovery.*` replaces the expected failure, with the same faults on whole peers.

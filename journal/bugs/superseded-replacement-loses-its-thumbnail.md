@@ -16,5 +16,5 @@ and takes a turn if it is listed with a geometry that the loser may correct.
 **Cost.** Up to 6 bytes in a replacement's listing. A loser with keypoints or a size reads its own record once. Listings without the new fields count as having brought nothing.
 The turns make [large races `busy`](racers-with-listed-images-are-busy.md) if the images are listed elsewhere with another size.
 
-**Tests.** `tests/bugs/test_superseded_replacements.py`, which failed for the tester before the fix. `Replacements.AThumbnailOrSizeIsSavedBesideARivalThatOnlyKeepsTheOldOne` and
+**Tests.** `tests/system/test_racing_replacements.py`, which failed for the tester before the fix. `Replacements.AThumbnailOrSizeIsSavedBesideARivalThatOnlyKeepsTheOldOne` and
 `ALoserCorrectsTheSizeOfAnImageThatHasAnotherName` failed without it. The mutation is `superseded-loses-a-thumbnail`.

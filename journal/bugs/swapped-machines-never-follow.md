@@ -10,4 +10,4 @@
 
 **Cost.** A peer that is cut off in one direction now asks too, at most every 30 s after the first tries.
 
-**Test.** `tests/bugs/test_swapped_machines.py`, from the tester's script. We saw its swapped cases fail without the fix.
+**Test.** `tests/system/test_membership.py`, from the tester's script. We saw its swapped cases fail without the fix.

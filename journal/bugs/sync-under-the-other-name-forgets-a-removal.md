@@ -16,7 +16,7 @@ The last name alone decides then, so the removed listing can return.
 
 **Cost.** None known. The cache's format is the same.
 
-**Tests.** `test_a_removal_holds_although_the_other_name_was_synced` in `tests/bugs/test_files_that_moved_on.py` failed without the fix. It also syncs both names again, and then gives the file alone.
+**Tests.** `test_a_removal_holds_although_the_other_name_was_synced` in `tests/system/test_files_that_moved_on.py` failed without the fix. It also syncs both names again, and then gives the file alone.
 `test_a_removal_holds_although_the_other_name_was_synced_after_the_rename` failed while only the file's last path was asked.
 
 **Outcome.** Closed by [the sync that does not guess](../sync-as-a-plan.md). Each way of naming a folder is a collection of its own, with its own removals. Both open cases pass.

@@ -6,7 +6,7 @@
 
 | tests | runs | failed |
 | --- | --- | --- |
-| `tests/bugs`, nearly all, once in order and in part again shuffled | 1,030 | 4 |
+| `tests/system`, nearly all, once in order and in part again shuffled | 1,030 | 4 |
 | those of recoveries, restores and full disks on lone machines, six times each | 552 | 0 |
 | those of races, bad lines, stalls and limits, five times each | 620 | 21 |
 | the Python tests of `make test`, twice at once beside the last row | 942 | 4 |
@@ -16,7 +16,7 @@ Samples taken around the failures had the cores over 80% busy. None showed a los
 | test | failed, of these runs | how |
 | --- | --- | --- |
 | `test_limited_voters_that_a_majority_needs…` | 7 of 12 | Under 98% of the searches were complete. |
-| `test_backing_out.py` | 7 of 14 | Its set-up failed. |
+| `test_unfinished_replacements.py` | 7 of 14 | Its set-up failed. |
 | `test_a_peer_whose_path_has_become_longer…`, `test_publishes_pass_beside_renames…` | 6 of 25 | `busy` |
 | `test_the_loser_of_a_race…`, `test_one_broken_path…`, `test_searches_at_a_peer_with_a_stalled_disk…` | once each | `busy`, or an answer that was not complete |
 | `test_a_hot_range_that_cools…` | once, and 0 of 10 with more room | The range did not become hot. |
@@ -24,13 +24,13 @@ Samples taken around the failures had the cores over 80% busy. None showed a los
 | the short promise check, and the test that reads its record | both times | Publishes were refused for overload, beside two loads of sixteen peers. |
 
 **Causes.** A peer begins to refuse publishes once the others' queues pass 15 ms, and a wait for a core is such a queue. That is by design, but these tests allow no `busy`, and nothing kept other tests from their cores.
-`test_backing_out.py` also took any `busy` for a full store, and then went on with stores that had room. One test of `test_removals_beside_publishes.py` filled them in the same way.
+`test_unfinished_replacements.py` also took any `busy` for a full store, and then went on with stores that had room. One test of `test_racing_removals.py` filled them in the same way.
 
 **Fix.** Tests with the mark `needs_prompt_cores` run at a higher priority, with all that they start. The two that fill stores wait for a refusal that names full disks, at a peer without room. No limit or workload changed.
 
 **Measured** beside 35 busy loops on the seven cores. Without the priority 2 of 13 such tests failed, which were the two of limited voters. With it, 0 of 26 did.
 
-**A premise that held by chance.** A whole run of CI then failed in the set-up of `test_backing_out.py`. Its coordinator dies, the stores are filled, and both images must still be listed 30 s later.
+**A premise that held by chance.** A whole run of CI then failed in the set-up of `test_unfinished_replacements.py`. Its coordinator dies, the stores are filled, and both images must still be listed 30 s later.
 In 3 of 16 further runs the replacement had been finished by then, which is right. We did not trace whether its postings left before the kill or found room later. Such a run now checks that outcome, and is skipped.
 
 A reviewer, a model, notes that the priority leaves the assertions as they were but eases the conditions, since those tests meet fewer chance interleavings.

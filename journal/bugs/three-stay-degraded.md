@@ -20,4 +20,4 @@ They are still a network of three, with every copy and vote that they had. We le
 
 **Cost.** None in speed, and no format changes.
 
-**Tests.** `tests/bugs/test_replaced_third_peer.py`, the tester's script, which was an expected failure. `WantedCopies` covers both directions, at holders and at clients.
+**Tests.** `tests/system/test_health.py`, the tester's script, which was an expected failure. `WantedCopies` covers both directions, at holders and at clients.

@@ -16,7 +16,7 @@ It now has no former id. One that 9d7d5af published stays as another image of th
 That, a thumbnail beside a C2PA directory, and the listing that stays each have an expected failure.
 That one's cache is empty. With the cache of 9d7d5af itself, the last tester of the clients, a model, saw the listing go with `remove FOLDER`, and with the file alone and `--replace`.
 
-**Tests.** `tests/bugs/test_tiff_trailers.py` is the tester's script. Four cases failed without the fix. Its C2PA file is an imitation. Three cases of damage are controls.
+**Tests.** `tests/system/test_tiff_and_raw_files.py` is the tester's script. Four cases failed without the fix. Its C2PA file is an imitation. Three cases of damage are controls.
 
 **Cost.** The page's id is the same, and no format changes.
 

@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Tests.** `tests/bugs/test_twins_that_move.py`. Each that is not expected to fail failed without the fix.
+**Tests.** `tests/system/test_twins_that_move.py`. Each that is not expected to fail failed without the fix.

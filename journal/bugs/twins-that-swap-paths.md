@@ -13,6 +13,6 @@ If either was removed by name, the removal stays with the path: the removed file
 
 **Cost.** None, since nothing was changed.
 
-**Tests.** The last two in `tests/bugs/test_twins_that_move.py` are expected to fail.
+**Tests.** The last two in `tests/system/test_twins_that_move.py` are expected to fail.
 
 **Outcome.** Closed by [the sync that does not guess](../sync-as-a-plan.md). Inodes are no longer asked. Files of one picture are interchangeable, so texts and removals stay with the names, and the tests require that.

@@ -20,5 +20,5 @@ the name. Otherwise the file fails, and says to sync the other folder first, or 
 | advise `--name`, which claims the name | It would also end a third image of that name, from a folder that has been synced |
 | advise only `remove ID --under NAME` | A document's texts would not follow, and a thumbnail could go only with its listing |
 
-**Tests.** `test_another_folders_version_of_a_work_is_no_earlier_scan` in `tests/bugs/test_sync_upgrade.py` failed in all six cases without the fix.
+**Tests.** `test_another_folders_version_of_a_work_is_no_earlier_scan` in `tests/system/test_sync_upgrade.py` failed in all six cases without the fix.
 The random histories had excused copies, and no longer do. The mutations are `sync-unnoted-namesake-is-replaced` and `sync-unnoted-copy-is-withdrawn`.

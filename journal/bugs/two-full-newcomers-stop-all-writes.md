@@ -11,4 +11,4 @@ Such a range has no copy elsewhere from which a removed image could come back.
 
 **Cost.** The store tells a removal by its size, so an edit of a listing's texts may also be saved on one machine in that state.
 
-**Tests.** `Spread.NoWriteIsSavedOnOneMachineOfThreeAndTheCountSaysSo`, whose deletions failed without the fix, and `tests/bugs/test_small_newcomers.py`.
+**Tests.** `Spread.NoWriteIsSavedOnOneMachineOfThreeAndTheCountSaysSo`, whose deletions failed without the fix, and `tests/system/test_full_disks.py`.

@@ -11,6 +11,6 @@ file has vanished from this folder, or if the cache last saw the picture in a fi
 
 **What remains.** A whole file that is copied to another folder under another name starts with the first one's texts, since that looks like a move.
 
-**Tests.** `test_a_file_keeps_its_title_when_its_twin_gets_another_picture` and `test_a_first_publish_takes_no_texts_from_a_document_in_another_folder` in `tests/bugs/test_moves_and_twins.py`. The tester saw each case fail before the fix, and its control pass.
+**Tests.** `test_a_file_keeps_its_title_when_its_twin_gets_another_picture` and `test_a_first_publish_takes_no_texts_from_a_document_in_another_folder` in `tests/system/test_moves_and_twins.py`. The tester saw each case fail before the fix, and its control pass.
 
 **Cost.** It changes only the commands, and no format of the peers. Its time was not measured.

@@ -47,7 +47,7 @@ and every document with one rescanned page.
 The cache has two more lines for each image.
 A JPEG that was turned by its orientation tag needs `--force` to replace its earlier image. So does a TIFF's rescan where all files are given one time.
 
-**Tests.** `Viewer.AHeicOrAvifWithOtherBytesInsideIsRefused`, `AnAnimatedWebpWhoseLaterFramesAreZerosIsRefused` and the tests of rot in `tests/bugs/test_broken_downloads.py` failed without the fixes.
+**Tests.** `Viewer.AHeicOrAvifWithOtherBytesInsideIsRefused`, `AnAnimatedWebpWhoseLaterFramesAreZerosIsRefused` and the tests of rot in `tests/system/test_broken_downloads.py` failed without the fixes.
 Six cases of `test_a_sync_keeps_the_sound_picture_where_the_length_tells_nothing` are expected to fail, for those that are left.
 
 **Outcome.** Closed by [the sync that does not guess](../sync-as-a-plan.md). The length is now in the network, and the time of modification is not asked. A TIFF, BMP or JPEG 2000 of its old length fails if it keeps 3 features exactly, so a retouched one needs `--force` after all. A listing from before the notes is not replaced by a sync. All six cases pass.

@@ -8,6 +8,6 @@
 
 **Fix.** A region that leaves out no more than that rounding counts as no region.
 
-**Tests.** `tests/bugs/test_region_of_everything.py`. Its first two cases failed before the fix, and the third is the control.
+**Tests.** `tests/system/test_verdicts_and_regions.py`. Its first two cases failed before the fix, and the third is the control.
 
 **Cost.** Such a search now takes as long as one without a region. Bare descriptors with such a region are answered, and no longer refused.

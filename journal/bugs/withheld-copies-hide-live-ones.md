@@ -23,4 +23,4 @@ distance, so a page has no exact end unless it reads every row of the cells. Unt
 **Cost.** A search for a picture with at least 4 and fewer than `k` copies repeats up to all of its lookups with 24 hits, where it repeated 24 of them. Other searches are as before.
 
 **Tests.** `AFewCopiesHideNoPartWhicheverLookupsItHas` and `MoreExcludedCopiesThanALookupReturnsMakeTheAnswerPartial` failed without the fix.
-`tests/bugs/test_crowded_searches.py` has that tester's cases, which failed with the first tries.
+`tests/system/test_crowded_images.py` has that tester's cases, which failed with the first tries.

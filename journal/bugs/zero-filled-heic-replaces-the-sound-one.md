@@ -20,4 +20,4 @@ It was reported as cut off, so we first compared the file's length with its head
 
 **Cost.** A sound file whose encoder pads a coded picture with 64 zeros or more would be refused. We know of none. The time to find the pieces was not measured.
 
-**Tests.** `tests/bugs/test_broken_downloads.py` and `Viewer.APictureThatEndsInZerosIsRefused`. Both failed before the fix.
+**Tests.** `tests/system/test_broken_downloads.py` and `Viewer.APictureThatEndsInZerosIsRefused`. Both failed before the fix.

@@ -21,7 +21,7 @@ MOST_MACHINES_FROZEN = 3
 MACHINES_BESIDE_THEM = 2
 SHORT_FREEZE_S = 6.5  # A machine that is cut off can tell the time for about 10 s.
 BETWEEN_DEATHS_S = 15.0
-CLOCK_SOURCE = Path(__file__).parents[1] / "bugs" / "frozen_clock.c"
+CLOCK_SOURCE = Path(__file__).parents[1] / "system" / "frozen_clock.c"
 SECONDS = struct.Struct("<q")
 
 

@@ -1,0 +1,115 @@
+"""Images with very many listings or copies."""
+
+import json
+import time
+from functools import partial
+
+import numpy as np
+import pytest
+
+from mosaic_client import Client
+
+from .images import clustered, descriptors, one_changed
+from .marks import require, takes_minutes
+from .peers import TOKEN, calm_down, command, complete, is_calm, patiently, statuses, stop, sure, wait_until_ready
+from .pictures import detailed, encoded
+from .timing import each, until
+
+# No publisher can use up another's room on an image, and every client can get all its listings.
+
+
+def test_all_listings_of_a_crowded_image_can_be_read(site):
+    squatter, *_ = site.found(3)
+    owner = site.client(squatter, own_key=True)
+    image, texts = descriptors(1), {"title": "t" * 2048, "url": "u" * 2048}
+    names = [f"{number:02}" for number in range(23)]
+    for name in names:
+        Client(squatter.url, TOKEN).publish(image, name=name, **texts)
+    assert squatter.publish(image, name="one too many", **texts).status == 413
+    image_id = sure(lambda: owner.publish(image, name="own", **texts))["id"]
+
+    client = Client(owner.url, TOKEN)
+    [found] = client.search(image).results
+    assert found.more_listings and [listing.name == "own" for listing in found.listings] == [False, True]
+    assert sorted(listing.name for listing in client.get(image_id)) == [*names, "own"]
+    shown = json.loads(command("get", image_id, "--json", "--peer", owner.url).stdout)
+    assert sorted(listing["name"] for listing in shown["listings"]) == [*names, "own"]
+    assert "more_listings" not in shown
+    assert client.remove(image_id).other_listings == len(names)
+
+
+# Crowds of copies and of removed images neither spoil an answer nor stay behind.
+
+
+def test_30_copies_do_not_hide_each_other(site):
+    def edited(rows, seed):
+        return (rows + np.random.default_rng([3, seed]).normal(0, 15, rows.shape)).clip(0, 255).astype(np.uint8)
+
+    def copies(original, **options):
+        answer = complete(lambda: peers[1].search(original, k=100, **options))
+        return {result["id"] for result in answer["results"] if result["match"] == "copy"}
+
+    peers = site.found(4)
+    for seed in range(5):
+        original = descriptors(seed, 300)
+        ids = set(each(peers[0].save, [edited(original, 1000 * seed + n) for n in range(30)]))
+        require(ids <= copies(original, exhaustive=True), "not all are copies by the system's own verdict")
+        assert ids <= copies(original)
+
+
+@takes_minutes(2)
+def test_images_removed_during_a_split_leave_no_postings(site):
+    # The options only make a long handover out of a small collection.
+    peers = site.found(4, "--freeze-vocabulary")
+    ids = each(lambda n: peers[n % 4].save(clustered(n)), range(1000))
+    stop(peers)
+    for peer in peers:
+        peer.options = []
+        peer.start("--reset-options", "--handover-rate", 12000, "--split-at", 15000)
+    wait_until_ready(peers)
+    require(until(lambda: any(s["vocabulary"]["in_progress"] for s in statuses(peers)), 30), "no split began")
+    each(lambda n: peers[n % 4].erase(ids[n]), range(500), 16)
+    each(lambda n: peers[n % 4].save(clustered(n)), range(1000, 2500))
+    require(until(lambda: is_calm(peers) and time.sleep(3) is None and is_calm(peers), 200), "no calm")
+
+    def extra():
+        return [status["stored"]["postings"] - 2000 * 300 for status in statuses(peers)]
+
+    until(lambda: not any(extra()), 45)
+    assert not any(extra())
+
+
+@pytest.mark.parametrize(("copies", "options"), [(1400, {}), (300, {"max_words": 1})])
+def test_excluded_near_copies_do_not_make_a_search_busy(site, copies, options):
+    peers, original = site.found(4), descriptors(1, 100)
+    theirs = site.client(peers[0], own_key=True).save(original)
+    each(lambda n: peers[n % 4].save(one_changed(original, n % 100, n)), range(copies), 16)
+    me = peers[0].status()["publisher"]
+    answer = patiently(lambda: peers[1].search(original, exclude_publisher=me, deadline_ms=30000, **options), 15)
+    assert answer.ids == [theirs]
+
+
+def test_the_exact_crop_comes_before_its_retouched_copy(site):
+    peer, *_ = site.found(3)
+    whole = detailed(0, (800, 400))
+    crop = whole.crop((0, 0, 400, 400))
+    crop_id = peer.save(encoded(crop, "PNG"))
+    crop.putpixel((50, 200), tuple(level ^ 4 for level in crop.getpixel((50, 200))))
+    peer.save(encoded(crop, "PNG"))
+    assert sure(lambda: peer.search(encoded(whole, "PNG"), region="0,0,0.5,1"))["results"][0]["id"] == crop_id
+
+
+def test_300_excluded_images_with_one_logo_leave_answers_complete(site):
+    def with_logo(number):
+        return np.concatenate([descriptors(5000 + number, 260), descriptors(2, 40)])
+
+    peers = site.found(4)
+    each(lambda n: peers[n % 4].save(with_logo(n)), range(300))
+    theirs = site.client(peers[0], own_key=True).save(with_logo(-1))
+    time.sleep(3)
+    calm_down(peers)
+    me, query = peers[0].status()["publisher"], one_changed(with_logo(-1))
+    for peer in peers:
+        answer = sure(partial(peer.search, query, exclude_publisher=me, deadline_ms=30000))
+        assert answer["results"][0]["id"] == theirs
+        assert not answer["partial"]

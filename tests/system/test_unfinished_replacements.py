@@ -1,0 +1,200 @@
+"""A replacement that fails can be repeated or backed out of."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from itertools import count
+
+import pytest
+
+from .faults import heal, shell
+from .images import descriptors, id_of
+from .marks import needs_prompt_cores, require, takes_minutes
+from .peers import ranges, settle, sure
+from .timing import each, together, until
+
+# A replacement fails, and its user backs out by removing the new image. The old one must then stay.
+
+
+def are_refused_for_room(peer, numbers):
+    """Whether these large images all are. A peer that waits for a core also says `busy`."""
+    answers = each(lambda n: peer.publish(descriptors(n, 300), deadline_ms=2000), numbers)
+    are_unsaved = all(answer.status == 503 and "disks are full" in answer.body["message"] for answer in answers)
+    return are_unsaved and peer.status()["stored"]["room_bytes"] == 0
+
+
+def fill(peer):
+    numbers, refused, end = count(1000), 0, time.monotonic() + 120
+    while refused < 2:
+        require(time.monotonic() < end, "the stores do not fill")
+        refused = refused + 1 if are_refused_for_room(peer, [next(numbers) for _ in range(2)]) else 0
+    return range(1000, next(numbers))
+
+
+def busy_at_full_stores(site, peer):
+    """The record of so small an image passes at a full store, and its postings do not."""
+    ballast, rows = fill(peer), descriptors(2, 12)
+    require(peer.publish(rows, name="n", replace=True, deadline_ms=2000).status == 503, "busy")
+    return id_of(rows), ballast, time.monotonic()
+
+
+def coordinator_dies_and_stores_fill(site, peer):
+    far, rows = site.distant_client(peer, 300), descriptors(2, 300)
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(far.publish, rows, name="n", replace=True)
+        require(until(lambda: peer.has(id_of(rows)), 10, pause=0.01), "the record")
+        far.kill()
+    failed_at = time.monotonic()
+    return id_of(rows), fill(peer), failed_at
+
+
+@needs_prompt_cores
+@takes_minutes(1)
+@pytest.mark.parametrize("fail", [busy_at_full_stores, coordinator_dies_and_stores_fill])
+def test_the_old_image_stays_though_a_holder_had_begun_to_finish(site, fail):
+    peer, *_ = site.found(4, "--max-disk", "4MB", "--freeze-vocabulary")
+    old = peer.save(descriptors(1), name="n", title="kept")
+    new, ballast, failed_at = fail(site, peer)
+    time.sleep(max(0, failed_at + 30 - time.monotonic()))
+    require(peer.has(new), "the new image is listed")
+    if fail is coordinator_dies_and_stores_fill and not peer.has(old):
+        assert sure(lambda: peer.get(new, "/audit"))["min_copies"] >= 3
+        assert until(lambda: [(one["id"], one["title"]) for one in peer.catalogue(name="n")] == [(new, "kept")], 30)
+        pytest.skip("the replacement was finished, so there is nothing to back out of")
+    require(peer.has(old) and sure(lambda: peer.remove(new))["removed"] == 1, "both were listed")
+    time.sleep(15)
+    require([one["id"] for one in peer.catalogue(name="n")] == [old] and peer.has(old), "backed out")
+    # Room is made by removing other images.
+    each(lambda n: peer.erase(id_of(descriptors(n, 300))), ballast)
+    peer.save(descriptors(3))
+    assert not until(lambda: not peer.has(old), 25), f"both images are gone: {peer.catalogue(name='n')}"
+
+
+@needs_prompt_cores
+def test_full_stores_take_removals_whatever_their_texts_and_names(site):
+    peer, *others = site.found(3, "--max-disk", "4MB", "--freeze-vocabulary")
+    [placeholder] = set(each(lambda n: peer.save(descriptors(3, 5), name=f"n{n}"), range(200)))
+    old = peer.save(descriptors(1), name="n", title="t" * 2000)
+    fill(peer)
+    new = id_of(rows := descriptors(2, 12))
+    replace = partial(peer.publish, rows, name="n", title="short", replace=True, deadline_ms=2000)
+    require(until(lambda: replace().status == 503 and peer.has(new), 20), "only its record is stored")
+    assert [peer.remove(image).body.get("removed") for image in (new, placeholder)] == [1, 200]
+    assert [one["id"] for one in others[0].catalogue(name="n")] == [old]
+
+
+# The holder that finishes a failed replacement is cut off, and the user backs out. The old image must stay.
+
+
+NAMES = 6
+
+
+def images(views, wanted, first):
+    def holders(rows):
+        key = int.from_bytes(bytes.fromhex(id_of(rows))[:8], "little")
+        return next(view["serving"] for view in reversed(views) if int(view["range"].split("/")[0], 16) <= key)
+
+    fitting = (rows for rows in (descriptors(n, 20) for n in count(first)) if wanted(holders(rows)))
+    return [next(fitting) for _ in range(NAMES)]
+
+
+def aim(has_hit, what):
+    if not has_hit:
+        pytest.skip(f"the faults have missed their moment: {what}")
+
+
+@takes_minutes(1)
+@pytest.mark.parametrize("run", range(2))
+def test_the_old_image_stays_though_the_finisher_was_away(site, run):
+    peers = site.found(6, "--freeze-vocabulary", "--no-adapt", "--impair-delay-ms", 100)
+    settle(peers)
+    peers[0].save(descriptors(1))
+    views = ranges(peers)
+
+    def postings(peer):
+        return peer.status()["stored"]["postings"]
+
+    leaders = {view["serving"][0] for view in views}
+    victim = next(peer for peer in peers if not postings(peer) and peer.address in leaders)
+    peer = next(peer for peer in peers if postings(peer))
+    far = site.distant_client(peer, 300)
+    olds = images(views, lambda at: victim.address not in at, 1000)
+    news = images(views, lambda at: at[0] == victim.address, 50000)
+    each(lambda n: peer.save(olds[n], name=f"n{n}"), range(NAMES))
+    time.sleep(4)
+    records = victim.status()["stored"]["images"]
+    # The coordinator dies between the records and the postings.
+    with ThreadPoolExecutor(NAMES) as pool:
+        for n in range(NAMES):
+            pool.submit(far.publish, news[n], name=f"n{n}", replace=True)
+        aim(until(lambda: victim.status()["stored"]["images"] > records, 10, pause=0.01), "the records")
+        time.sleep(0.25)
+        far.kill()
+    time.sleep(3)
+    before = postings(peer)
+    shell("nft add table ip cut \\; add chain ip cut input '{ type filter hook input priority 0; }'")
+    # The first holder begins to finish, and drops out while it saves the postings.
+    aim(until(lambda: postings(peer) > before, 30, pause=0.005), "finishing")
+    time.sleep(0.12)
+    shell(f"nft add rule ip cut input udp sport {victim.port} drop")
+    time.sleep(0.7)
+    shell(f"nft add rule ip cut input udp dport {victim.port} drop")
+    victim.pause()
+    time.sleep(6)
+    both = [n for n in range(NAMES) if peer.has(id_of(news[n])) and peer.has(id_of(olds[n]))]
+    aim(both, "both were listed")
+    each(lambda n: sure(lambda: peer.remove(id_of(news[n]))), both)
+    time.sleep(10)
+    both = [n for n in both if peer.has(id_of(olds[n]))]
+    aim(both, "backed out")
+    heal()
+    victim.resume()
+    time.sleep(8)
+    lost = [n for n in both if not peer.has(id_of(olds[n]))]
+    assert not lost, f"{len(lost)} of {len(both)} names lost both images: {peer.catalogue(name=f'n{lost[0]}')}"
+
+
+def test_an_acknowledged_edit_survives_a_replacement_and_its_repetition(site):
+    peer, *_ = site.found(4)
+    far = site.distant_client(peer, 40)
+
+    def is_lost(n):
+        name, new = f"n{n}", descriptors(2 * n + 1)[:20]
+        old = peer.save(descriptors(2 * n)[:20], name=name, title="wrong")
+        with ThreadPoolExecutor() as pool:
+            replacing = pool.submit(far.save, new, name=name, replace=True)
+            time.sleep(n * 0.01)
+            edit = peer.edit(old, name=name, title="corrected")
+            replacing.result()
+        sure(lambda: peer.publish(new, name=name, replace=True))
+        titles = [listing["title"] for listing in peer.catalogue(name=name)]
+        return edit.status, edit.status == 200 and "corrected" not in titles
+
+    outcomes = each(is_lost, range(60), 4)
+    require(any(status == 200 for status, _ in outcomes), outcomes)
+    assert sum(lost for _, lost in outcomes) == 0
+
+
+def test_texts_that_were_all_set_on_the_new_listing_survive_the_next_replacement(site):
+    peer, *_ = site.found(4)
+    far = site.distant_client(peer, 40)
+
+    def texts_at_the_end(number):
+        """Nothing unless the edit that overlaps the first replacement is acknowledged."""
+        name, (first, second, third) = f"n{number}", (descriptors(3 * number + place, 20) for place in range(3))
+        old = peer.save(first, name=name, title="old", url="old", rights="old")
+        _, edit = together(
+            partial(far.save, second, name=name, replace=True, title="new", url="new", rights="new"),
+            partial(peer.edit, old, name=name, url="edited"),
+            delays=[0, 0.1 + number * 0.005],
+        )
+        assert len(peer.catalogue(name=name)) == 1, "the edit has outlived the replacement"
+        if edit.status != 200:
+            return None
+        peer.save(third, name=name, replace=True)
+        (listing,) = peer.catalogue(name=name)
+        return listing["title"], listing["rights"]
+
+    outcomes = [texts for texts in each(texts_at_the_end, range(80), 4) if texts]
+    require(len(outcomes) >= 10, outcomes)
+    assert set(outcomes) == {("new", "new")}
