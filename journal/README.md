@@ -32,17 +32,17 @@ later ones. All of those after 733fc8e are part of b5476f6.
 | replication | [write to all, read from one](replication.md), [what a write waits for](wide-writes.md), [hubs](hubs.md), [one layer retries writes](write-retries.md), [repair](repair.md), [leaving](leaving.md) |
 | slow and lost peers | [slow or dead](slow-or-dead.md), [suspending slow holders](suspension.md), [trials that nobody waits for](trials.md), [a slow holder gives up its lease](resigning.md), [what a partition costs](partitions.md) |
 | placement | [where ranges live](placement.md), [teams of four](teams.md), [balance that makes little news](calm-balance.md), [the busiest of 60,000](full-size-balance.md), [one balancer for every size](one-balancer.md), [what the busiest peers do](busiest-peers.md) |
-| outages | [observe, judge, act](observe-judge-act.md), [who votes](votes-by-region.md), [what an outage puts off](outages.md), [clean stops](clean-stops.md), [sleepers](sleepers.md), [distant fills](quick-fills.md), [a range without a quorum](rescue.md) |
+| outages | [observe, judge, act](observe-judge-act.md), [who votes](votes-by-region.md), [what an outage puts off](outages.md), [stalls and regions](stalls-and-regions.md), [five voters](five-voters.md), [clean stops](clean-stops.md), [sleepers](sleepers.md), [distant fills](quick-fills.md), [a range without a quorum](rescue.md) |
 | volunteers | [datagram format 5](datagram-format-5.md), [rolling upgrades](rolling-upgrades.md), [members](members.md) |
-| collections | [the report of copies](report-of-copies.md), [deleting in a sync](deleting-in-a-sync.md), [pictures from the web](pictures-from-the-web.md), [the public port](public-port.md) |
+| collections | [the report of copies](report-of-copies.md), [deleting in a sync](deleting-in-a-sync.md), [pictures from the web](pictures-from-the-web.md), [fetching safely](fetching-safely.md), [what a publish reads](what-a-publish-reads.md), [the public port](public-port.md) |
 | gossip | [lasting links](gossip.md), [a budget and a tree](gossip-budget.md), [routes without suspensions](routes-without-suspensions.md) |
-| reads | [hedging](reads.md), [volleys](volleys.md), [the search tail](search-tail.md), [the slowest searches on separate machines](slowest-searches.md), [spare cores](spare-cores.md), [leases by other machines' clocks](reads-without-confirmations.md), [keepers](keepers.md), [warm wake-ups](warm-wake-ups.md), [two round trips](two-rounds.md), [`partial` at once](partial-at-once.md) |
+| reads | [hedging](reads.md), [volleys](volleys.md), [the search tail](search-tail.md), [the slowest searches on separate machines](slowest-searches.md), [spare cores](spare-cores.md), [leases by other machines' clocks](reads-without-confirmations.md), [keepers](keepers.md), [warm wake-ups](warm-wake-ups.md), [two round trips](two-rounds.md), [the asker's time](the-askers-time.md), [`partial` at once](partial-at-once.md) |
 | overload | [the first door](overload.md), [work caused by failure](overload-collapse.md), [remedies at full size](full-size-collapse-remedies.md), [one retry account and one signal](retries-and-overload.md), [a door that hears from every datagram](door.md), [a late network does less work](pressure.md) |
 | store | [the store](store.md), [cells and signatures](cells.md), [cold reads](cold-reads.md), [a peer in 64 MiB](peer-memory.md) |
 | vocabulary | [the handover](handover.md), [when words change](word-policy.md), [border merges](border-merges.md), [checks on real peers](vocabulary-checks.md) |
 | publishing | [records and clean-up](records-and-clean-up.md), [leftover postings](leftover-postings.md), [where a posting is filed](filing.md), [what a publish costs](publish-cost.md), [replacing and amending](replacing-and-amending.md) |
-| searching | [pruning](pruning.md), [the second look](second-look.md), [one look](one-look.md), [packing lookups by team](packing.md), [twins](twins.md), [scores](scores.md), [the verdict `copy`](copy-verdict.md), [insets](insets.md), [a closer look](closer-look.md), [what a search costs](search-cost.md), [an asker among 60,000 peers](cold-asker.md), [400 million images](density.md), [one exact descriptor](lone-descriptors.md), [photographs of works](photographs-of-works.md) |
+| searching | [pruning](pruning.md), [the second look](second-look.md), [one look](one-look.md), [packing lookups by team](packing.md), [twins](twins.md), [scores](scores.md), [the verdict `copy`](copy-verdict.md), [insets](insets.md), [a closer look](closer-look.md), [what a search costs](search-cost.md), [an asker among 60,000 peers](cold-asker.md), [400 million images](density.md), [one exact descriptor](lone-descriptors.md), [photographs of works](photographs-of-works.md), [trials of matching](matching-trials.md) |
 | pictures | [extraction](extraction.md), [reading files](reading-files.md), [synthetic images](synthetic-images.md), [the wait for a picture](picture-wait.md), [files of phones and cameras](ordinary-files.md) |
-| the program | [HTTP and the start](http-and-peer.md), [peers at home](home-peers.md), [changing addresses](changing-addresses.md), [what starts and syncs remember](settings-and-syncs.md), [health](health.md), [the load generator](load-generator.md) |
+| the program | [HTTP and the start](http-and-peer.md), [peers at home](home-peers.md), [joining from home](joining-from-home.md), [ids on Arm](ids-on-arm.md), [changing addresses](changing-addresses.md), [what starts and syncs remember](settings-and-syncs.md), [health](health.md), [the load generator](load-generator.md) |
 | scale | [1,000 peers on a machine](many-peers.md), [40 machines](forty-machines.md), [200 machines](two-hundred-machines.md), [1,000 machines](thousand-machines.md), [60,000 peers](sixty-thousand-peers.md), [an unattended trial](unattended-trial.md), [large collections](large-collections.md), [3,000 peers with faults](trial-step-a.md), [what grows with the network](what-grows-with-the-network.md), [a slice of the full size](slice.md), [the figures of 96fc6b6](figures-of-96fc6b6.md) |
 | checking | [all the checks in twelve minutes](quick-checks.md), [the simulator](simulator.md), [models](models.md), [the promise check](promise-check.md), [testing slow peers](stress-trials.md), [reviews](review.md), [forks and restores from outside](checking-merges-from-outside.md), [the new reads](checking-the-new-reads.md) |

@@ -307,7 +307,6 @@ It read the later ones as they came.
 | `ALargeNetworkBearsShorterQueues` | Its queue is 10 ms, not 3 | it follows a threshold that rose, and a new test requires 2 ms to shed nothing |
 | `AHitCountsByHowFarItStandsOutFromTheLast` | Its second faint hit is of another image | as strict. The old case now earns a vote, and has its own test |
 | the page's keyboard test | One more Tab | as strict |
-| `test_crowded_pictures.py` | The squatter is an extra client, and no holder is killed to make room | as strict on its subject; it no longer runs beside a death |
 
 The reader changed these two itself, and another model reviewed that.
 
@@ -322,6 +321,27 @@ The same model tightened two that had been loosened before. Each passed afterwar
 | --- | --- |
 | `test_an_old_copy_undoes_no_removal…` | Every removal whose record the newer peer held stands, in the catalogue and for `GET`. Before, such an image could be listed again |
 | `test_recover_rebuilds_ranges_that_still_answer_reads…` | No complete search, by the image or by a near copy, misses from the start of `recover` on. Before, it searched only once publishes had returned, and by the image, which needs no posting |
+
+## From ab1df38 on
+
+| test | change | strictness |
+| --- | --- | --- |
+| the simulator's check that a network has settled | wants [five voters](five-voters.md), not seven, where one machine runs all but three lone peers | **looser**, as is the guarantee |
+| twelve peers' rolling upgrade | rolls to and fro for 30 s at least | stricter |
+| `test_a_restore_puts_back_what_dead_peers_held` | picks the range first, and then a survivor | as strict |
+| a backup and a restore beside deaths | a proxy kills the peer during a chosen request | as strict |
+| a peer's fault is not blamed on the picture | pauses the extractor, and checks that it still has the picture | as strict |
+| four tests of complete answers and disks | ask again until the answer of their set-up is complete | the assertions are unchanged |
+| the deposed finisher | read keys with their bytes reversed, and so hit its holder only by chance | stricter |
+| a file that returns after `--delete` | gets its texts without the undo file | stricter |
+| too large a note | has 8,193 bytes, since the limit rose | as strict |
+| a restore's counts | the expected failure became two tests that pass | stricter |
+| two judges must be free of congestion | became three rows for congested judges' higher bar | as strict, by a second reader |
+| frozen machines in three regions | waits 5 s more until the retired list is deleted, and a new case keeps the old timing | no second reader |
+| the advice to an unreachable peer | expects the whole sentence, with the address | stricter |
+
+The 97 files of `tests/bugs` became 41 in `tests/system`, by a script. The lists of collected cases, and of those that need prompt cores, were the same before and after, but for one new name.
+No case has moved into the simulator yet.
 
 ## Known issues without an expected failure
 
