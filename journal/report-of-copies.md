@@ -43,3 +43,5 @@ Eight peers and the client shared three cores of a busy machine. The images were
 | 10,000 | 15 s | 20 s | 0.2 s |
 
 The command then made 20 searches at a time. On four cores that made a publish beside it take 2.7 s in place of 0.16, so it now makes four. The 10,000 then took 12 s.
+
+On three cores, `bench/catalogues.py` took 18 s for 20,000 listings, and 169 s for 100,000, whose stores lay in memory. No answer was partial. Each is one run, without copies.

@@ -19,12 +19,13 @@ Any program can remove, so no index of the sync's would be complete. The holders
 
 ## Time
 
-`bench/catalogues.py --older`, with 8 peers and the client on 3 cores. Medians of five, in seconds. The other listings had no notes, which flatters the old way. Tests ran beside the first row.
+`bench/catalogues.py --older`, with 8 peers and the client on 3 cores. Medians of five, in seconds. The other listings had no notes, which flatters the old way. Tests ran beside the first row, and the old way went first, just after the preload.
 
 | listings | one file, before | now | an unchanged folder of 20, before | now |
 | --- | --- | --- | --- | --- |
 | 100 | 0.12 | 0.25 | 0.02 | 0.06 |
 | 20,000 | 0.61 | 0.08 | 0.59 | 0.09 |
+| 100,000, stored in memory | 7.3 | 0.16 | 5.0 | 0.17 |
 
 A small catalogue is slower now: it takes three or four passes over the 256 shards in place of two, and more requests in a row.
 
