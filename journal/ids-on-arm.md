@@ -5,7 +5,8 @@
 **The check.** qemu's user mode has no seccomp, and the extractor reads nothing unconfined. An option to skip the filter would weaken the product, and leave the filter itself untried on Arm.
 So `make test-arm64` boots Debian's kernel on an emulated Cortex-A72 with the real package. That took 35 minutes of CPU for 221 pictures, so CI does not run it.
 
-These are 17 photographs, each in every form, and how many had the same id.
+These are 17 photographs, each in every form, and how many had the same id. The first count is from the emulated machine. The second is from qemu's user mode, with a scratch link of the extractor that has no filter.
+The emulated machine has not run since these fixes, and neither has run since resizing began to work from bytes.
 
 | form | at first | now | cause |
 | --- | --- | --- | --- |
