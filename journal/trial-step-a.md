@@ -82,3 +82,37 @@ spans both faults, since the cut's repairs had not ended when the machine went. 
 
 So changing configurations is the largest part of what the faults add. Each range of a team votes by itself, and doing that once for the team is what we would try next.
 Step b still waits, since 99.9% of publishes must succeed.
+
+## What a failed publish waited for
+
+We had taken the third run's failures for deadlines. But its peers counted 29 refusals at the door, for about 32 failures. That counter includes audits.
+So we logged every late write, share, forward, vote and wait at the door in two smaller rehearsals of `ab1df38`, on six cores of a busy computer with the data in memory. One run each.
+
+| faulty half | 550 peers | 1,050 peers |
+| --- | --- | --- |
+| publishes acknowledged | 100% | 98.66% |
+| refused at the door; out of time | 0; 0 | 35; 0 |
+| the slowest admitted publish of the cut, s | 5.7 | 7.6 |
+
+- **Every failure was a refusal.** Of the 35, 33 came from 2.4 to 9.2 s into the cut, and most with no wait. The suspensions are decided from 2 to 3.5 s, so the door outlasts that burst.
+- **Dead holders were found twice.** A hub gave up after 1.7 s, before any suspension can end. Each sender then wrote to the same dead first holder, and took at least 0.55 s to find its successor.
+- **Under pressure a hub that was cut off got over 4 s.**
+- **Some votes took 3.0 s while the team's others took 10 ms.** The proposer read the clock twice for its wait. A millisecond in between makes it negative, which voters take for a whole lease.
+  It now reads it once. That cause is by reading. The simulator's clock cannot move there, so no test shows it.
+- **The shares that hubs leave unsaved in a calm are refusals**, which we put down to splitting words. None was late, and their median was about 0.7 s.
+
+A p99 of 3 s is out of this rehearsal's reach while a lease lasts 3 s. Nearly every publish needs a range of a lost machine, and 1% of the half is only one second's publishes, for two faults.
+
+## More patient hubs: not kept
+
+In [a patch](experiments/patient_hubs.diff), a hub gets 4 s, so that it can wait out a suspension. A hub or holder that alone is silent gets no extra time under pressure.
+One run each, all with the same door. The patched builds have the mended wait and other changes too.
+
+| faulty half | without | with |
+| --- | --- | --- |
+| 1,050 peers: publishes acknowledged; refused at the door | 98.66%; 35 | 99.40%; 15 |
+| 3,000 peers: the same | 99.62%; 29 | 98.85%; 40 |
+| their cores busy; copies back after | 60%; 79 s | 75%; 27 s |
+
+Among 3,000 peers most of about 97 failures were then no refusals, and we did not find out which change is to blame.
+`Teams.TwoOfFortyMachinesAreLost` and `TwelvePeers.TenTimesWhatTheLinesCarry` also failed with the patch.
