@@ -26,3 +26,8 @@ without the first peer, and random ids can give it none. One green run of 3,600 
 the roll repeats for 30 s, and the restore's test picks the widest range first and a survivor afterwards.
 
 Running the suites beside other work to find more of them failed. At a load of 350, tests failed only because their peers starved.
+
+The longer roll then failed with 86 `busy` answers and a median of 93 ms, beside the two tests that fill its six cores with 10,000 publishes each. It allows one miss in 1,000, so it now runs alone, with the same limits.
+
+In the same run, a peer that thawed from a frozen clock refused every search for over two minutes, while the others served. We suspect a negative round trip. The kernel stamps arrivals by the calendar,
+which had gone on, and a path's distance is the least round trip, which creeps up by only 250 ms in 30 s. The meter now ignores such samples. That comes from reading, and no test reproduces it yet.

@@ -78,3 +78,8 @@ from before the search, which the first clock covers. So such a redirect now kee
 With both, `bench/regions.py` gave a p99 of 154 ms, and 159 with 0.1% loss, against targets of 160 and 170. That is one spell each, on four cores of a crowded machine, and we did not note whether a word split in them.
 Their hard recall was 0.961 and 0.968, against 0.978 and 0.980 before, of about 250 queries each. That is why we ran the larger pair above.
 The simulator shows the gain for a search that meets the word. Among 60,000 peers gossip takes over 3 s, so the last to hear will still pay.
+
+## The final form, timed afterwards
+
+`89fb1d5` in turn with `96fc6b6`, among 1,440 peers: the search p99 went from 25.0, 30.4 and 33.1 ms to 10.2, 9.3 and 27.0, where the host starved the last run. The old build was slower than in
+earlier comparisons, against whose 23.9 ms the ratio is 0.43. The medians of CPU were 8.3 and 4.0 ms, of datagrams 101 and 46, and of the publish p99 1.26 and 1.74 s. The compiler's profile was not recorded anew.

@@ -116,3 +116,5 @@ One run each, all with the same door. The patched builds have the mended wait an
 
 Among 3,000 peers most of about 97 failures were then no refusals, and we did not find out which change is to blame.
 `Teams.TwoOfFortyMachinesAreLost` and `TwelvePeers.TenTimesWhatTheLinesCarry` also failed with the patch.
+
+None of the changes in the fourth run's build is in the product yet. Four other test workers shared the computer during that run.

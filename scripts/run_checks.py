@@ -53,7 +53,12 @@ def groups_for(also: list[str]) -> list[Group]:
         Stage("build", ["ninja", "-C", "build", "-j{jobs}"]),
         Stage("simulated", ["ctest", "--test-dir", "build", "-j{jobs}", "--output-junit", "{junit}"]),
     ]
-    groups = [Group(9, computing), Group(6, [pytest_stage("peers", 1, "", ["tests"])])]
+    # These two use the same ports, so they take turns.
+    peers = [
+        pytest_stage("prompt-peers", 1, "needs_prompt_cores", ["tests"]),
+        pytest_stage("peers", 1, "not needs_prompt_cores", ["tests"]),
+    ]
+    groups = [Group(9, computing), Group(6, peers)]
     if "system" in also:
         groups.append(Group(5, [pytest_stage("prompt-system", 1, "needs_prompt_cores", ["tests/system"])]))
         groups.append(Group(12, [pytest_stage("waiting-system", 2.5, "not needs_prompt_cores", ["tests/system"])]))

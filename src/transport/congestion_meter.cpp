@@ -93,6 +93,10 @@ void CongestionMeter::add_own_wait(Duration waited) {
 }
 
 void CongestionMeter::add_round_trip(Address to, Duration round_trip, bool is_regular) {
+  // Arrivals are stamped by the calendar, which can jump. A negative distance would pass for a queue for many minutes.
+  if (round_trip < 0us) {
+    return;
+  }
   const Time now = clock_.now();
   const auto known = paths_.find(to);
   if (known == paths_.end()) {

@@ -81,7 +81,7 @@ def open_next_level(peers):
     return level
 
 
-@pytest.mark.takes_minutes(2)
+@pytest.mark.needs_prompt_cores
 def test_twelve_peers_roll_forward_back_and_forward_under_load(tmp_path):
     with operated_network(12) as (network, operator):
         peers = network.peers
