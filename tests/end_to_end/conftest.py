@@ -1,3 +1,6 @@
+import ssl
+import subprocess
+
 import numpy as np
 import pytest
 
@@ -32,3 +35,13 @@ def new_descriptors(request):
     """Makes descriptors that no other test has."""
     generator = np.random.default_rng(list(request.node.nodeid.encode()))
     return lambda: generator.integers(0, 120, (60, 128), np.uint8)
+
+
+@pytest.fixture
+def certified(tmp_path):
+    """A server's TLS context. Its certificate is for localhost, and lies in certificate.pem."""
+    making = "openssl req -x509 -newkey ed25519 -nodes -keyout key.pem -out certificate.pem -subj /CN=proxy -addext"
+    subprocess.run([*making.split(), "subjectAltName=DNS:localhost"], cwd=tmp_path, check=True, capture_output=True)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(tmp_path / "certificate.pem", tmp_path / "key.pem")
+    return context

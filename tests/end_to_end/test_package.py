@@ -16,7 +16,8 @@ def test_the_unpacked_package_publishes_and_finds_a_picture(tmp_path, monkeypatc
     build = local_network.PROGRAM.parent.parent
     subprocess.run(["cpack", "-B", tmp_path], cwd=build, check=True)
     (package,) = tmp_path.glob("mosaic_*.deb")
-    assert b"libvips42" in subprocess.check_output(["dpkg-deb", "--field", package, "Depends"])
+    needs = subprocess.check_output(["dpkg-deb", "--field", package, "Depends"])
+    assert b"libvips42" in needs and b"libcurl4" in needs
     assert b"python3-numpy" in subprocess.check_output(["dpkg-deb", "--field", package, "Recommends"])
     subprocess.run(["dpkg-deb", "--extract", package, tmp_path], check=True)
     assert (

@@ -2,7 +2,6 @@
 
 import http.client
 import ssl
-import subprocess
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -14,10 +13,8 @@ from mosaic_client import Client
 
 
 @pytest.fixture
-def proxy(network, tmp_path):
+def proxy(network, certified):
     """The URL of a proxy that serves the first peer under /mosaic, with a certificate for localhost."""
-    making = "openssl req -x509 -newkey ed25519 -nodes -keyout key.pem -out certificate.pem -subj /CN=proxy -addext"
-    subprocess.run([*making.split(), "subjectAltName=DNS:localhost"], cwd=tmp_path, check=True, capture_output=True)
 
     class Handler(BaseHTTPRequestHandler):
         protocol_version = "HTTP/1.1"
@@ -37,10 +34,8 @@ def proxy(network, tmp_path):
 
         do_GET = do_POST = do_PUT = do_DELETE = forward
 
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    context.load_cert_chain(tmp_path / "certificate.pem", tmp_path / "key.pem")
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
-        server.socket = context.wrap_socket(server.socket, server_side=True)
+        server.socket = certified.wrap_socket(server.socket, server_side=True)
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
         yield f"https://localhost:{server.server_port}/mosaic/"
         server.shutdown()

@@ -14,6 +14,11 @@
 namespace mosaic::app::client {
 
 struct InputFile {
+  struct Original {
+    uint64_t bytes = 0;
+    bool is_compressed_without_checksum = false;
+  };
+
   std::filesystem::path path;
   // Its path below the folder that was given, or its own name if it was given itself. Never a full local path.
   // It need not be UTF-8.
@@ -26,6 +31,8 @@ struct InputFile {
   std::string system_folder;
   // Stands for a `path` that is a URL or standard input.
   std::filesystem::path copy;
+  // What the URL's server sent, since `copy` may hold only its features.
+  std::optional<Original> original;
 
   const std::filesystem::path& on_disk() const { return copy.empty() ? path : copy; }
 };

@@ -7,9 +7,11 @@
 
 #include <array>
 #include <bit>
+#include <clocale>
 #include <memory>
 
 #include "app/client/peer_client.h"
+#include "app/client/remote/libcurl.h"
 #include "app/http/text.h"
 #include "runtime/bytes.h"
 
@@ -78,20 +80,50 @@ bool is_private_address(std::string_view address) {
   return std::ranges::any_of(kBlocks, [&](const Block& block) { return block.contains(address); });
 }
 
+// Spreadsheets hold addresses as a browser shows them.
+std::string escaped(std::string_view url) {
+  const auto has_digit_at = [&](size_t place) {
+    return place < url.size() && std::isxdigit(static_cast<unsigned char>(url[place])) != 0;
+  };
+  std::string text;
+  for (size_t place = 0; place < url.size(); ++place) {
+    const auto byte = static_cast<unsigned char>(url[place]);
+    const bool is_plain = byte == '%' ? has_digit_at(place + 1) && has_digit_at(place + 2) : byte > ' ' && byte < 0x7f;
+    text += is_plain ? std::string(1, url[place]) : percent_encode(url.substr(place, 1));
+  }
+  return text;
+}
+
+// With the host in ASCII. Empty if the URL is malformed.
+std::string part_of(std::string_view url, CURLUPart part, unsigned flags = 0) {
+  const std::unique_ptr<CURLU, void (*)(CURLU*)> parsed(LIBCURL(curl_url)(), LIBCURL(curl_url_cleanup));
+  if (LIBCURL(curl_url_set)(parsed.get(), CURLUPART_URL, escaped(url).c_str(), 0) != CURLUE_OK) {
+    return "";
+  }
+  // libcurl takes the encoding of a host's name from the locale.
+  static const auto kUtf8 = newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr);
+  char* text = nullptr;
+  const auto former = uselocale(kUtf8);
+  LIBCURL(curl_url_get)(parsed.get(), part, &text, flags | CURLU_PUNYCODE);
+  uselocale(former);
+  const std::unique_ptr<char, void (*)(void*)> owned(text, LIBCURL(curl_free));
+  return owned ? owned.get() : "";
+}
+
 }  // namespace
 
+bool Destination::has_host(std::string_view name) const {
+  return host == lower_case(name) || host == lower_case(part_of(fmt::format("http://{}", name), CURLUPART_HOST));
+}
+
 Destination Destination::of(std::string_view url) {
-  const bool has_tls = lower_case(take_until(url, "://")) == "https";
-  std::string_view rest = url.substr(0, url.find_first_of("/?#"));
-  const bool is_ambiguous = std::ranges::count(rest, '@') > 1 || rest.find('\\') != std::string_view::npos;
-  rest.remove_prefix(rest.find('@') + 1);
-  const bool has_brackets = rest.starts_with('[');
-  Destination destination{.host = lower_case(has_brackets ? take_until(rest, "]").substr(1) : take_until(rest, ":"))};
-  rest.remove_prefix(has_brackets && rest.starts_with(':') ? 1 : 0);
-  if (is_ambiguous || destination.host.empty() || rest.find_first_not_of("0123456789") != std::string_view::npos) {
+  Destination destination{.url = part_of(url, CURLUPART_URL)};
+  const std::string host = lower_case(part_of(destination.url, CURLUPART_HOST));
+  if (host.empty()) {
     throw Rejected("bad_request", "its address has no clear host and port");
   }
-  destination.port = !rest.empty() ? rest : has_tls ? "443" : "80";
+  destination.host = host.starts_with('[') ? host.substr(1, host.size() - 2) : host;
+  destination.port = part_of(destination.url, CURLUPART_PORT, CURLU_DEFAULT_PORT);
 
   const addrinfo wanted{.ai_socktype = SOCK_STREAM};
   addrinfo* first = nullptr;

@@ -8,7 +8,9 @@
 namespace mosaic::app::client {
 
 struct Destination {
-  // In lower case.
+  // As it is sent, with the host below.
+  std::string url;
+  // In ASCII and lower case, without brackets.
   std::string host;
   std::string port;
   // As in a URL. None if the host is unknown.
@@ -16,8 +18,10 @@ struct Destination {
   // Those that the Internet does not route, or that lie in a subnet of this machine.
   size_t private_addresses = 0;
 
-  // Looks up the host. Throws Rejected if programs might disagree on which that is. REQUIRES: is_url.
+  // Looks up the host. Throws Rejected if the URL is malformed. REQUIRES: is_url.
   static Destination of(std::string_view url);
+  // However an international name is spelled.
+  bool has_host(std::string_view name) const;
   bool is_private() const { return !addresses.empty() && private_addresses == addresses.size(); }
 };
 

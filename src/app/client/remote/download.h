@@ -1,4 +1,4 @@
-// Files from the web and from standard input. The `curl` program does the fetching, so that no peer links its library.
+// Files from the web and from standard input.
 #pragma once
 
 #include <filesystem>
@@ -21,29 +21,37 @@ struct Link {
   std::span<const std::string> allowed_hosts{};
 };
 
+// By which a server's file is known again. It holds only at the address that sent the file.
+struct Edition {
+  // A hash, since the URL may have secrets.
+  uint64_t address = 0;
+  // As in WebAnswer. Neither has a line break.
+  std::string tag;
+  std::string stamp;
+};
+
 // A file that is deleted at the end, unless it has been moved. The calls that fill it throw Rejected.
 class Download {
  public:
-  explicit Download(const std::filesystem::path& folder = std::filesystem::temp_directory_path());
+  explicit Download(const std::filesystem::path& folder = std::filesystem::temp_directory_path(),
+                    size_t most_bytes = size_t{1} << 30);
   Download(const Download&) = delete;
   Download& operator=(const Download&) = delete;
   ~Download();
 
-  // False, and there is no file, if the server says that nothing has changed since `conditions` were taken.
-  bool fetch(Link link, std::string_view conditions = "");
+  // False, and there is no file, if the link still leads to the `known` edition. Any number of threads may fetch.
+  bool fetch(Link link, const Edition& known = {});
   void read_standard_input();
 
   std::filesystem::path file() const { return folder_ / "body"; }
-  // Header lines that ask for a newer file than the fetched one. Empty if its server cannot tell.
-  std::string conditions() const;
+  const Edition& edition() const { return edition_; }
   // For the links in the fetched file.
   bool is_trusted() const { return is_trusted_; }
 
  private:
-  // Returns the URL to which it redirects, if any.
-  std::string request(const Link& link, std::string_view conditions);
-
   std::filesystem::path folder_;
+  size_t most_bytes_;
+  Edition edition_;
   bool is_trusted_ = false;
 };
 

@@ -2,36 +2,83 @@
 
 #include <fmt/core.h>
 
+#include <fstream>
+
 #include "app/client/output.h"
-#include "app/peer/secret_files.h"
+#include "app/user_folders.h"
 #include "runtime/hash.h"
 #include "vision/features_format.h"
 
+// Beside each copy lies a receipt. Its first line is a checksum of the copy and of the other lines, which are those of
+// Receipt::text.
+
 namespace mosaic::app::client {
+namespace {
 
 namespace fs = std::filesystem;
 
-fs::path Fetcher::refresh(const Link& link, ExtractorPool& extractors) {
+struct Receipt {
+  Edition edition;
+  InputFile::Original original;
+
+  std::string text() const {
+    return fmt::format("{} {} {:d}\n{}\n{}\n", edition.address, original.bytes, original.is_compressed_without_checksum,
+                       edition.tag, edition.stamp);
+  }
+};
+
+fs::path receipt_beside(fs::path copy) { return copy += ".receipt"; }
+
+uint64_t checksum_of(const fs::path& copy, const Receipt& receipt) {
+  uint64_t checksum = hash64(receipt.text());
+  std::ifstream input(copy, std::ios::binary);
+  std::string piece(size_t{1} << 16, '\0');
+  while (const size_t size = input.read(piece.data(), piece.size()).gcount()) {
+    checksum = hash64(std::string_view(piece).substr(0, size), checksum);
+  }
+  return checksum;
+}
+
+// Empty if it or the copy is missing or damaged.
+Receipt receipt_for(const fs::path& copy) {
+  Receipt receipt;
+  uint64_t checksum = 0;
+  std::ifstream input(receipt_beside(copy));
+  input >> checksum >> receipt.edition.address >> receipt.original.bytes >>
+      receipt.original.is_compressed_without_checksum;
+  std::getline(input.ignore(), receipt.edition.tag);
+  std::getline(input, receipt.edition.stamp);
+  return input && checksum == checksum_of(copy, receipt) ? receipt : Receipt();
+}
+
+// is_compressed_without_checksum, for a file that has no ending: JPEG, JPEG XL in two forms, GIF, WebP, HEIF and AVIF.
+bool starts_as_compressed_without_checksum(const fs::path& file) {
+  constexpr auto kSignatures = std::to_array<std::pair<size_t, std::string_view>>(
+      {{0, "\xff\xd8"}, {0, "\xff\x0a"}, {4, "JXL "}, {0, "GIF8"}, {8, "WEBP"}, {4, "ftyp"}});
+  std::string start(12, '\0');
+  std::ifstream(file, std::ios::binary).read(start.data(), start.size());
+  return std::ranges::any_of(kSignatures,
+                             [&](const auto& at) { return start.substr(at.first).starts_with(at.second); });
+}
+
+}  // namespace
+
+void Fetcher::refresh(InputFile& input, const Link& link, ExtractorPool& extractors) const {
   const fs::path folder = user_cache_folder() / fmt::format("fetched-{}", vision::kFeaturesVersion);
   const fs::path copy = folder / fmt::format("{:016x}{:016x}", hash64(link.url), hash64(link.url, 1));
-  const fs::path conditions = fs::path(copy) += ".conditions";
   fs::create_directories(folder);
-  // A power cut can leave it empty.
-  const bool has_copy = fs::exists(copy) && !fs::is_empty(copy);
-  Download download(folder);
-  {
-    const std::lock_guard turn(lines_[next_line_++ % lines_.size()]);
-    if (!download.fetch(link, has_copy ? read_trimmed(conditions).value_or("") : "")) {
-      return copy;
+  Receipt receipt = trusts_cache_ ? receipt_for(copy) : Receipt();
+  if (Download download(folder); download.fetch(link, receipt.edition)) {
+    const fs::path file = download.file();
+    receipt = {download.edition(), {fs::file_size(file), starts_as_compressed_without_checksum(file)}};
+    if (const vision::Features features = read_image({.path = file}, extractors); features.paging.pages <= 1) {
+      write_file(file, vision::serialize_features(features));
     }
+    write_file(receipt_beside(copy), fmt::format("{}\n{}", checksum_of(file, receipt), receipt.text()));
+    fs::rename(file, copy);
   }
-  if (const vision::Features features = read_image({.path = download.file()}, extractors); features.paging.pages <= 1) {
-    write_file(download.file(), vision::serialize_features(features));
-  }
-  fs::remove(conditions);
-  fs::rename(download.file(), copy);
-  write_file(conditions, download.conditions());
-  return copy;
+  input.copy = copy;
+  input.original = receipt.original;
 }
 
 }  // namespace mosaic::app::client

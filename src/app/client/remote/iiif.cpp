@@ -111,9 +111,7 @@ Json fetch_json(const Link& link, Download& download) {
   if (!is_url(link.url)) {
     throw Rejected("bad_request", "it is no http or https address");
   }
-  if (download.fetch(link) && std::filesystem::file_size(download.file()) > kMaxDocumentBytes) {
-    throw Rejected("too_large", fmt::format("it is over the limit of {} MiB", kMaxDocumentBytes >> 20));
-  }
+  download.fetch(link);
   return Json::parse(std::ifstream(download.file()), nullptr, false);
 }
 
@@ -121,7 +119,7 @@ Document read_document(const Link& link) {
   const std::string& url = link.url;
   Document document;
   try {
-    Download download;
+    Download download(std::filesystem::temp_directory_path(), kMaxDocumentBytes);
     const Json json = fetch_json(link, download);
     document.is_trusted = download.is_trusted();
     if (type_of(json).ends_with("Manifest")) {

@@ -27,7 +27,8 @@ FileContents outside_of(const InputFile& file) {
   const std::string signs = fmt::format(
       "{} {} {} {}.{} {}.{}", fs::absolute(file.on_disk()).lexically_normal().string(), status.st_ino, status.st_size,
       status.st_mtim.tv_sec, status.st_mtim.tv_nsec, status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
-  return {.fingerprint = hash64(signs), .bytes = static_cast<uint64_t>(status.st_size)};
+  return {.fingerprint = hash64(signs),
+          .bytes = file.original ? file.original->bytes : static_cast<uint64_t>(status.st_size)};
 }
 
 std::string line_of(const FileContents& contents) {

@@ -93,7 +93,8 @@ class Sync {
   bool explore(BatchWorker& worker, size_t position) {
     try {
       if (InputFile& input = selection_.inputs[position]; is_url(input.path.native())) {
-        input.copy = fetcher_.refresh(selection_.link_to(input.path), worker.extractors);
+        fetcher_.refresh(input, selection_.link_to(input.path), worker.extractors);
+        selection_.files[position].is_compressed = input.original->is_compressed_without_checksum;
       }
       return scout_->explore(worker, position);
     } catch (const Rejected& rejected) {
@@ -304,7 +305,7 @@ class Sync {
   Batch& batch_;
   const PublishOptions& options_;
   Workers workers_;
-  Fetcher fetcher_;
+  Fetcher fetcher_{!options_.force};
   Run run_;
   Survey survey_;
   // They need the token, and a dry run does not.

@@ -1,0 +1,212 @@
+"""What web servers are sent, what is made of their answers, and the cache of those."""
+
+import gzip
+import json
+import os
+import subprocess
+import threading
+from contextlib import contextmanager, suppress
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+import pytest
+from test_syncs import scan  # noqa: F401
+
+# ruff: noqa: F811
+
+MONDAY, TUESDAY = "Mon, 01 Jan 2024 00:00:00 GMT", "Tue, 02 Jan 2024 00:00:00 GMT"
+
+
+class Website(BaseHTTPRequestHandler):
+    """Each of the server's `pages` is a status, headers and a body, or a function of the request that returns those."""
+
+    def do_GET(self):
+        self.server.requests.append(self)
+        page = self.server.pages[self.path]
+        self.status, headers, body = page(self) if callable(page) else page
+        if self.headers["If-None-Match"] == headers.get("ETag", "") or self.headers["If-Modified-Since"] == TUESDAY:
+            self.status, body = 304, b""
+        self.send_response_only(self.status)
+        for name, value in headers.items():
+            self.send_header(name, value)
+        self.end_headers()
+        with suppress(OSError):
+            self.wfile.write(body if self.command == "GET" else b"")
+
+    do_HEAD = do_GET
+
+
+@contextmanager
+def serving(tls=None):
+    with ThreadingHTTPServer(("127.0.0.1", 0), Website) as server:
+        server.pages, server.requests, server.url = {}, [], f"http://127.0.0.1:{server.server_port}"
+        if tls:
+            server.socket = tls.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        try:
+            yield server
+        finally:
+            server.shutdown()
+
+
+@pytest.fixture
+def site():
+    with serving() as server:
+        yield server
+
+
+@pytest.fixture
+def peer(network):
+    return network.peers[0]
+
+
+@pytest.fixture
+def picture(scan):
+    return lambda number: Path(scan(f"{number}.tif", number)).read_bytes()
+
+
+def id_at(peer, source, *options):
+    return peer.ask("publish", "--dry-run", source, *options)["files"][0]["id"]
+
+
+def refusal_of(peer, *arguments):
+    done = peer.run("publish", "--dry-run", *arguments, check=False)
+    assert done.returncode == 1
+    return done.stderr
+
+
+def downloads(site):
+    return sum((request.command, request.status) == ("GET", 200) for request in site.requests)
+
+
+def test_neither_a_server_nor_the_cache_chooses_a_header_or_a_file(peer, site, picture):
+    Path("a:b").write_text("Password: secret\n")
+    site.pages["/1"] = 200, {"ETag": '"1"\n@a:b\nCookie: secret'}, picture(1)
+    for _ in range(2):
+        assert id_at(peer, f"{site.url}/1") == id_at(peer, "1.tif")
+    (copy,) = (file for file in Path("cache").glob("*/fetched-*/*") if not file.suffix)
+    for ending in (".conditions", ".receipt"):
+        copy.with_suffix(ending).write_text("@a:b\nCookie: secret\n")
+    assert id_at(peer, f"{site.url}/1") == id_at(peer, "1.tif")
+    assert not any("secret" in str(request.headers) for request in site.requests)
+
+
+@pytest.mark.parametrize("scheme", ["http:", ""])
+def test_a_password_goes_to_its_own_host_alone(peer, site, picture, monkeypatch, scheme):
+    monkeypatch.setenv("HOME", str(Path.cwd()))
+    Path(".curlrc").write_text('user = "ann:secret"\n')
+    site.pages["/1"] = 302, {"Location": "/2"}, b""
+    site.pages["/2"] = 302, {"Location": f"{scheme}//localhost:{site.server_port}/3"}, b""
+    site.pages["/3"] = 200, {}, picture(1)
+    id_at(peer, site.url.replace("//", "//ann:secret@") + "/1")
+    assert [request.path for request in site.requests if request.headers["Authorization"]] == ["/1", "/2"]
+
+
+def test_no_process_shows_the_urls_of_a_manifest(peer, site, picture):
+    path, shown = f"/1?signature={os.urandom(8).hex()}", []
+
+    def watched(_):
+        for command in Path("/proc").glob("[0-9]*"):
+            with suppress(OSError):
+                shown.append(path.encode() in (command / "cmdline").read_bytes())
+        return 200, {}, picture(1)
+
+    site.pages[path] = watched
+    Path("m.csv").write_text(f"file,title\n{site.url}{path},Oak\n")
+    peer.run("publish", "--dry-run", "--manifest", "m.csv")
+    assert set(shown) == {False}
+
+
+@pytest.mark.parametrize("is_compressed", [False, True])
+def test_a_download_ends_at_the_limit_on_its_size(peer, site, is_compressed):
+    body = bytes(65 << 20)
+    headers, body = ({"Content-Encoding": "gzip"}, gzip.compress(body, 1)) if is_compressed else ({}, body)
+    # Whoever reads on finds that the last chunk is missing, and complains of that.
+    site.pages["/1"] = 200, {"Transfer-Encoding": "chunked", **headers}, b"%x\r\n%b\r\n" % (len(body), body)
+    assert "over the limit of 64 MiB" in refusal_of(peer, "--iiif", f"{site.url}/1")
+
+
+def test_a_server_that_says_to_come_back_much_later_holds_up_no_other(peer, site, picture):
+    site.pages["/1"] = lambda _: (503, {"Retry-After": 1}, b"") if len(site.requests) == 1 else (200, {}, picture(1))
+    with serving() as limited:
+        limited.pages = {f"/{number}": (429, {"Retry-After": 600}, b"") for number in range(12)}
+        urls = [limited.url + path for path in limited.pages]
+        done = peer.run("publish", "--dry-run", "--json", *urls, f"{site.url}/1", check=False)
+    files = {file["file"]: file for file in json.loads(done.stdout)["files"]}
+    assert all("come back in" in files[url]["message"] for url in urls)
+    assert files[f"{site.url}/1"]["id"] == id_at(peer, "1.tif") and len(limited.requests) <= 6
+
+
+@pytest.mark.parametrize("headers", [{"ETag": '"1"'}, {"Last-Modified": TUESDAY}])
+def test_a_link_that_leads_elsewhere_is_fetched_again(peer, site, picture, headers):
+    for number in (1, 1, 2, 2):
+        site.pages = {"/link": (302, {"Location": f"/{number}"}, b""), f"/{number}": (200, headers, picture(number))}
+        assert id_at(peer, f"{site.url}/link") == id_at(peer, f"{number}.tif")
+    assert downloads(site) == 2
+
+
+@pytest.mark.parametrize(
+    "before, after, options",
+    [
+        ({"Last-Modified": TUESDAY}, {"Last-Modified": MONDAY}, []),
+        ({"Last-Modified": TUESDAY, "Date": TUESDAY}, {"Last-Modified": TUESDAY}, []),
+        ({"ETag": '"1"'}, {"ETag": '"1"'}, ["--force"]),
+    ],
+)
+def test_another_file_is_fetched_though_it_is_no_newer(peer, site, picture, before, after, options):
+    for number, headers in enumerate((before, after)):
+        site.pages["/1"] = 200, headers, picture(number)
+        assert id_at(peer, f"{site.url}/1", *options) == id_at(peer, f"{number}.tif")
+
+
+@pytest.mark.parametrize("start", [0, 4096])
+def test_a_damaged_copy_in_the_cache_is_fetched_again(peer, site, picture, start):
+    site.pages["/1"] = 200, {"ETag": '"1"'}, picture(1)
+    sound = id_at(peer, f"{site.url}/1")
+    (copy,) = (file for file in Path("cache").glob("*/fetched-*/*") if not file.suffix)
+    with copy.open("r+b") as file:
+        file.seek(start)
+        file.write(bytes(512))
+    assert id_at(peer, f"{site.url}/1") == sound
+
+
+def test_a_compressed_answer_is_decoded(peer, site, picture):
+    site.pages["/1"] = 200, {"Content-Encoding": "gzip"}, gzip.compress(picture(1))
+    assert id_at(peer, f"{site.url}/1") == id_at(peer, "1.tif")
+
+
+@pytest.mark.parametrize("status", [202, 206, 300, 304])
+def test_an_answer_that_is_not_the_whole_file_is_refused(peer, site, picture, status):
+    site.pages["/1"] = status, {}, picture(1)
+    assert f"the server answers {status}" in refusal_of(peer, f"{site.url}/1")
+
+
+def test_an_address_as_a_browser_shows_it_is_spelled_for_the_wire(peer, site, picture, monkeypatch):
+    for name, value in {"LC_ALL": "C", "http_proxy": site.url, "no_proxy": "", "NO_PROXY": ""}.items():
+        monkeypatch.setenv(name, value)
+    # These wide letters are an international spelling of a name that needs no name server.
+    host = "".join(chr(ord(letter) + 0xFEE0) for letter in "localhost")
+    site.pages[f"http://localhost:{site.server_port}/100%25%20%C3%A9t%C3%A9"] = 200, {}, picture(1)
+    assert id_at(peer, f"http://{host}:{site.server_port}/100% ét%C3%A9") == id_at(peer, "1.tif")
+
+
+def test_a_server_needs_a_trusted_certificate(peer, picture, certified, monkeypatch):
+    with serving(certified) as site:
+        site.pages["/1"] = 200, {}, picture(1)
+        url = f"https://localhost:{site.server_port}/1"
+        assert "certificate" in refusal_of(peer, url)
+        monkeypatch.setenv("SSL_CERT_FILE", "certificate.pem")
+        assert id_at(peer, url) == id_at(peer, "1.tif")
+
+
+def test_a_picture_that_rots_on_its_server_replaces_nothing(peer, site, picture):
+    for number in (1, 2):
+        picture(number)
+        subprocess.run(["vips", "copy", f"{number}.tif", f"{number}.jpg"], check=True)
+    # Damage keeps a JPEG's length, and may leave nothing of its look.
+    sound, rotten = (Path(f"{number}.jpg").read_bytes().ljust(1 << 20, b"\0") for number in (1, 2))
+    Path("m.csv").write_text(f"file,title\n{site.url}/rotting,Oak\n")
+    site.pages["/rotting"] = 200, {}, sound
+    peer.run("publish", "--manifest", "m.csv")
+    site.pages["/rotting"] = 200, {}, rotten
+    assert "damaged" in refusal_of(peer, "--manifest", "m.csv", "--replace")
