@@ -1,17 +1,13 @@
 #include <fmt/format.h>
-#include <unistd.h>
 
-#include <cstdio>
-#include <cstdlib>
 #include <mutex>
-#include <system_error>
 
 #include "app/base64.h"
 #include "app/client/backup_commands.h"
 #include "app/client/backup_sources.h"
+#include "app/client/draft.h"
 #include "app/client/output.h"
 #include "app/client/side_by_side.h"
-#include "runtime/real/folders.h"
 #include "search/archive/archive_file.h"
 #include "search/archive/backup_reader.h"
 
@@ -22,40 +18,6 @@ namespace fs = std::filesystem;
 
 // With more, pages would share a thin line until none came in time.
 constexpr size_t kPartsAtOnce = 4;
-
-// A private file beside the one that it is to become. It is deleted unless it gets that far.
-class Draft {
- public:
-  explicit Draft(fs::path file) : file_(std::move(file)), name_(file_.string() + ".unfinished-XXXXXX") {
-    const int descriptor = mkstemp(name_.data());
-    stream_.reset(descriptor < 0 ? nullptr : fdopen(descriptor, "w"));
-    require(stream_ != nullptr);
-  }
-  Draft(const Draft&) = delete;
-  Draft& operator=(const Draft&) = delete;
-  ~Draft() { unlink(name_.c_str()); }
-
-  void append(std::string_view bytes) {
-    require(std::fwrite(bytes.data(), 1, bytes.size(), stream_.get()) == bytes.size());
-  }
-
-  void finish() {
-    require(std::fflush(stream_.get()) == 0 && fsync(fileno(stream_.get())) == 0 &&
-            std::rename(name_.c_str(), file_.c_str()) == 0);
-    real::sync_folder(file_.parent_path());
-  }
-
- private:
-  void require(bool has_worked) const {
-    if (!has_worked) {
-      throw std::system_error(errno, std::generic_category(), "cannot write " + file_.string());
-    }
-  }
-
-  fs::path file_;
-  std::string name_;
-  std::unique_ptr<FILE, int (*)(FILE*)> stream_{nullptr, std::fclose};
-};
 
 struct Tally {
   size_t listings = 0;

@@ -6,6 +6,32 @@ namespace mosaic::app::client {
 namespace {
 
 constexpr std::string_view kByteOrderMark = "\ufeff";
+// The word joiner, which shows as nothing.
+constexpr std::string_view kGuard = "\u2060";
+constexpr std::string_view kFormulaSigns = "=+-@";
+
+// A spreadsheet that splits at something other than commas overlooks our quotes, and may begin a cell after this.
+bool may_end_a_cell(char letter) { return std::string_view(";|\t\r\n").find(letter) != std::string_view::npos; }
+
+// It looks past guards, so that a text's own word joiner is told from one that was added.
+bool leads_to_a_formula(std::string_view text) {
+  while (text.starts_with(kGuard) || text.starts_with('"')) {
+    text.remove_prefix(text.starts_with('"') ? 1 : kGuard.size());
+  }
+  return !text.empty() && kFormulaSigns.find(text.front()) != std::string_view::npos;
+}
+
+std::string without_guards(std::string_view cell) {
+  std::string text;
+  while (!cell.empty()) {
+    text += cell.front();
+    cell.remove_prefix(1);
+    if (cell.starts_with(kGuard) && may_end_a_cell(text.back()) && leads_to_a_formula(cell)) {
+      cell.remove_prefix(kGuard.size());
+    }
+  }
+  return text;
+}
 
 std::string without_surrounding_space(std::string_view text) {
   for (size_t size = 0; size != text.size();) {
@@ -38,7 +64,7 @@ class CsvParser {
       while (!at_end_of_cell()) {
         cell += take();
       }
-      row.cells.push_back(without_surrounding_space(cell));
+      row.cells.push_back(without_surrounding_space(without_guards(cell)));
     } while (!done() && take() == separator_);
     return row;
   }
@@ -94,8 +120,11 @@ std::vector<CsvRow> parse_csv(std::string_view text, char separator) {
 // A spreadsheet takes no cell for a formula that begins with a space, and the manifest's reader drops that.
 std::string csv_cell(std::string_view text) {
   std::string cell = text.find_first_of("=+-@\t\r") == 0 ? "\" " : "\"";
-  for (const char letter : text) {
-    cell.append(letter == '"' ? 2 : 1, letter);
+  for (size_t place = 0; place < text.size(); ++place) {
+    cell.append(text[place] == '"' ? 2 : 1, text[place]);
+    if (may_end_a_cell(text[place]) && leads_to_a_formula(text.substr(place + 1))) {
+      cell += kGuard;
+    }
   }
   return cell + '"';
 }

@@ -19,7 +19,7 @@ struct CsvRow {
 
 // Reads RFC 4180 with any line ending, and leaves out rows whose cells are all empty.
 std::vector<CsvRow> parse_csv(std::string_view text, char separator);
-// Quoted, so that it stays text.
+// Quoted and guarded, so that no part of it becomes a formula. `parse_csv` takes the guards out again.
 std::string csv_cell(std::string_view text);
 
 }  // namespace mosaic::app::client

@@ -4,7 +4,6 @@
 #include <unistd.h>
 #include <utf8proc.h>
 
-#include <fstream>
 #include <memory>
 
 #include "app/http/text.h"
@@ -93,12 +92,6 @@ void print_answer(const PeerOptions& options, const Json& answer, const std::str
     print_json(answer);
   } else {
     fmt::print("{}", text);
-  }
-}
-
-void write_file(const std::filesystem::path& path, std::string_view bytes) {
-  if (!(std::ofstream(path, std::ios::binary) << bytes << std::flush)) {
-    throw std::runtime_error("cannot write " + path.string());
   }
 }
 

@@ -1,10 +1,10 @@
 // What commands print.
 #pragma once
 
-#include <filesystem>
 #include <string>
 #include <string_view>
 
+#include "app/client/draft.h"
 #include "app/client/peer_client.h"
 
 namespace mosaic::app::client {
@@ -30,7 +30,5 @@ void print_json(const Json& value);
 void print_table(std::string_view csv);
 // The answer if JSON is wanted, or else the text.
 void print_answer(const PeerOptions& options, const Json& answer, const std::string& text);
-// Throws std::runtime_error.
-void write_file(const std::filesystem::path& path, std::string_view bytes);
 
 }  // namespace mosaic::app::client

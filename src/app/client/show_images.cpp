@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "app/client/csv.h"
+#include "app/client/draft.h"
 #include "app/client/image_commands.h"
 #include "app/client/output.h"
 

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "app/base64.h"
+#include "app/client/draft.h"
 #include "app/client/output.h"
 #include "app/peer/secret_files.h"
 #include "app/peer/steward_key_file.h"

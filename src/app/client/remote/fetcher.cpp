@@ -4,7 +4,7 @@
 
 #include <fstream>
 
-#include "app/client/output.h"
+#include "app/client/draft.h"
 #include "app/user_folders.h"
 #include "runtime/hash.h"
 #include "vision/features_format.h"
@@ -72,9 +72,9 @@ void Fetcher::refresh(InputFile& input, const Link& link, ExtractorPool& extract
     const fs::path file = download.file();
     receipt = {download.edition(), {fs::file_size(file), starts_as_compressed_without_checksum(file)}};
     if (const vision::Features features = read_image({.path = file}, extractors); features.paging.pages <= 1) {
-      write_file(file, vision::serialize_features(features));
+      write_in_place(file, vision::serialize_features(features));
     }
-    write_file(receipt_beside(copy), fmt::format("{}\n{}", checksum_of(file, receipt), receipt.text()));
+    write_in_place(receipt_beside(copy), fmt::format("{}\n{}", checksum_of(file, receipt), receipt.text()));
     fs::rename(file, copy);
   }
   input.copy = copy;

@@ -1,0 +1,39 @@
+// Saving a file whole or not at all. Failures throw std::system_error.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <cstdio>
+#include <filesystem>
+#include <memory>
+#include <string_view>
+
+namespace mosaic::app::client {
+
+// A file beside the one that it is to become. It is deleted unless it gets that far.
+class Draft {
+ public:
+  // It has no permission that `mode` lacks. REQUIRES: `file` is absolute.
+  explicit Draft(std::filesystem::path file, mode_t mode = S_IRUSR | S_IWUSR);
+  Draft(const Draft&) = delete;
+  Draft& operator=(const Draft&) = delete;
+  ~Draft();
+
+  void append(std::string_view bytes);
+  // Takes over the owner, the group and the permissions, as far as this user may.
+  void share_as(const struct stat& other);
+  // Durable on return.
+  void finish();
+
+ private:
+  std::filesystem::path file_;
+  std::string name_;
+  std::unique_ptr<FILE, int (*)(FILE*)> stream_{nullptr, std::fclose};
+};
+
+// Through a draft, unless it is a pipe, a device or one of the command's own outputs. Follows links.
+void write_file(const std::filesystem::path& path, std::string_view bytes);
+// A failure or a power cut may leave any part of the bytes.
+void write_in_place(const std::filesystem::path& path, std::string_view bytes);
+
+}  // namespace mosaic::app::client

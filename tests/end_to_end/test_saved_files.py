@@ -1,0 +1,39 @@
+"""The files and tables that commands write."""
+
+import re
+import stat
+import subprocess
+from pathlib import Path
+
+from test_syncs import client, peer, scan  # noqa: F401
+
+from local_network import PROGRAM
+
+# ruff: noqa: F811
+
+
+def test_a_file_is_replaced_whole_or_not_at_all(peer, client, scan):
+    command = [PROGRAM, "get", client.publish(scan("a.tif", 1)), "--peer", peer.url, "--thumbnail"]
+    file = Path("saved/thumbnail")
+    file.parent.mkdir()
+    file.write_text("earlier")
+    file.chmod(0o660)
+    Path("link").symlink_to(file)
+    on_a_full_disk = ["sh", "-c", 'trap "" XFSZ; ulimit -f 1; exec "$@"', "sh"]
+    assert b"cannot write" in subprocess.run([*on_a_full_disk, *command, "link"], capture_output=True).stderr
+    assert [one.read_bytes() for one in file.parent.iterdir()] == [b"earlier"]
+
+    subprocess.run([*command, "link"], check=True)
+    thumbnail = client.thumbnail(next(client.listings()))
+    assert (file.read_bytes(), stat.S_IMODE(file.stat().st_mode)) == (thumbnail, 0o660)
+    assert thumbnail in subprocess.check_output([*command, "/dev/stdout"])
+
+
+def test_no_separator_makes_a_formula_of_a_text_and_a_manifest_gives_it_back(peer, client, scan):
+    title = 'a;=1+1\n@b\t+c|-d\n"=e;\u2060=f;\u2060g; =h'
+    peer.run("publish", Path(scan("f/a;=1.tif", 1)).parent, "--title", title)
+    table = peer.run("list", "--csv").stdout
+    assert not re.search(r'[;|\t\n]"*[-+=@]', table)
+    Path("list.csv").write_text(table)
+    assert peer.ask("publish", "f", "--manifest", "list.csv")["counts"] == {"unchanged": 1}
+    assert next(client.listings()).title == title
