@@ -142,7 +142,7 @@ def test_iiif_collections_of_both_versions(peer, client, site):
         done = peer.run(*command, check=False)
         assert done.returncode == 1 and f"{site.url}/two" in done.stderr
         assert len(titles(client)) == 3
-    save("part", {"@type": "sc:Collection"})
+    save("part", {"@type": "sc:Collection", "manifests": []})
     peer.run(*command)
     assert titles(client) == ["Brief, recto", "Brief, verso"]
 

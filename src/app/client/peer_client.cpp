@@ -9,6 +9,7 @@
 #include "app/client/output.h"
 #include "app/client/readiness.h"
 #include "app/client/token.h"
+#include "app/parse_json.h"
 #include "app/peer/addresses.h"
 #include "runtime/clock.h"
 
@@ -145,7 +146,7 @@ ClientResponse PeerClient::fetch(const ClientRequest& request) {
                        fmt::format("no answer from {} ({}). Is a peer running there? Choose one with --peer URL",
                                    options_.url, response.body));
   }
-  const Json error = Json::parse(response.body, nullptr, false);
+  const Json error = parse_json_or_null(response.body);
   const auto has_text = [&](const char* key) { return error.contains(key) && error[key].is_string(); };
   if (!has_text("error") || !has_text("message")) {
     throw CommandError(response.busy() ? "busy" : "no_answer",
@@ -191,7 +192,7 @@ Json PeerClient::save(const ClientRequest& request) {
 }
 
 Json PeerClient::call(const ClientRequest& request, const char* field) {
-  Json answer = Json::parse(fetch(request).body, nullptr, false);
+  Json answer = parse_json_or_null(fetch(request).body);
   if (!answer.is_object() || (field != nullptr && !answer.contains(field))) {
     throw CommandError("no_answer", fmt::format("{} does not answer as a Mosaic peer does", options_.url));
   }

@@ -1,6 +1,6 @@
 #include "app/client/readiness.h"
 
-#include <nlohmann/json.hpp>
+#include "app/parse_json.h"
 
 namespace mosaic::app {
 
@@ -10,7 +10,7 @@ const ClientRequest& readiness_request() {
 }
 
 bool says_ready(const ClientResponse& response) {
-  auto status = nlohmann::json::parse(response.body, nullptr, false);
+  auto status = parse_json_or_null(response.body);
   return response.ok() && status.is_object() && status["ready"] == true;
 }
 

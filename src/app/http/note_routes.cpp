@@ -1,13 +1,14 @@
 #include "app/base64.h"
 #include "app/http/json.h"
 #include "app/http/routes.h"
+#include "app/parse_json.h"
 #include "search/hex.h"
 
 namespace mosaic::app {
 
 namespace {
 
-std::optional<search::Note> parse_note(const nlohmann::json& object) {
+std::optional<search::Note> parse_note(const Json& object) {
   const auto has_text = [&](const char* field) { return object.contains(field) && object[field].is_string(); };
   if (object.size() != 3 || !has_text("kind") || !has_text("key") || !has_text("value")) {
     return std::nullopt;
@@ -17,13 +18,12 @@ std::optional<search::Note> parse_note(const nlohmann::json& object) {
 }
 
 std::optional<std::vector<search::Note>> parse_notes(const std::string& body) {
-  // Unlike `Json`, it takes no quadratic time over an object with many fields.
-  const auto request = nlohmann::json::parse(body, nullptr, false);
+  const Json request = parse_json_or_null(body);
   if (!request.contains("notes") || request.size() != 1 || !request["notes"].is_array()) {
     return std::nullopt;
   }
   std::vector<search::Note> notes;
-  for (const nlohmann::json& object : request["notes"]) {
+  for (const Json& object : request["notes"]) {
     std::optional<search::Note> note = parse_note(object);
     if (!note) {
       return std::nullopt;

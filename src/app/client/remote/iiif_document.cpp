@@ -1,0 +1,219 @@
+#include "app/client/remote/iiif_document.h"
+
+#include <fmt/core.h>
+
+#include "app/client/remote/download.h"
+#include "app/http/text.h"
+
+namespace mosaic::app::client {
+namespace {
+
+using Names = std::initializer_list<const char*>;
+
+constexpr std::array kListsOfMembers = {"items", "members", "collections", "manifests", "first"};
+
+// The first of these that the object has, since the versions name them differently. Null if it has none.
+const Json& field(const Json& object, Names names) {
+  static const Json kNothing;
+  const auto* found = std::ranges::find_if(names, [&](const char* name) { return object.contains(name); });
+  return found == names.end() ? kNothing : object[*found];
+}
+
+// Most values may stand alone or in a list.
+std::span<const Json> each(const Json& value) {
+  return value.is_array() ? std::span(value.get_ref<const Json::array_t&>())
+                          : std::span(&value, value.is_null() ? 0 : 1);
+}
+
+const Json& first(const Json& value) { return each(value).empty() ? value : each(value).front(); }
+
+std::string string_of(const Json& value) { return value.is_string() ? value.get<std::string>() : ""; }
+
+std::string link_in(const Json& value) {
+  return string_of(first(value).is_object() ? field(first(value), {"id", "@id"}) : first(value));
+}
+
+// In the first language given.
+std::string text_in(const Json& label) {
+  const Json& one = first(label);
+  if (!one.is_object() || one.empty()) {
+    return string_of(one);
+  }
+  return string_of(first(one.contains("@value") ? one["@value"] : one.front()));
+}
+
+std::string type_of(const Json& object) { return string_of(first(field(object, {"type", "@type"}))); }
+
+bool lists_members(const Json& collection) {
+  return std::ranges::any_of(kListsOfMembers, [&](const char* name) {
+    const Json& members = field(collection, {name});
+    return members.is_array() || !link_in(members).empty();
+  });
+}
+
+std::string_view without_fragment(std::string_view url) { return take_until(url, "#"); }
+
+// What a resource says of itself overrides what was said of the whole. A text that nothing gives keeps its value.
+LabelChange label_within(LabelChange label, const Json& resource) {
+  if (const std::string homepage = link_in(field(resource, {"homepage", "related"})); !homepage.empty()) {
+    label.url = homepage;
+  }
+  std::string rights;
+  for (const Json& statement : each(field(resource, {"rights", "license"}))) {
+    const std::string text = link_in(statement).empty() ? text_in(statement) : link_in(statement);
+    rights += (rights.empty() || text.empty() ? "" : " ") + text;
+  }
+  if (!rights.empty()) {
+    label.rights = rights;
+  }
+  return label;
+}
+
+// "xywh=percent:1,2,3,4" as the Image API spells it. Empty if it names no rectangle.
+std::string region_in(std::string_view fragment) {
+  if (take_until(fragment, "=") != "xywh") {
+    return "";
+  }
+  return fmt::format("{}{}", fragment.starts_with("percent:") ? "pct:" : "", fragment.substr(fragment.find(':') + 1));
+}
+
+// The address of as much of the picture as is shown, since the rest may be another work. Empty if that has none.
+std::string url_of(const Json& picture, const Json& selector) {
+  std::string whole = link_in(picture);
+  std::string region =
+      whole.find("#xywh=") == std::string::npos ? "full" : region_in(whole.substr(whole.find('#') + 1));
+  if (!type_of(selector).ends_with("ImageApiSelector")) {
+    region = selector.empty() ? region : region_in(string_of(field(selector, {"value"})));
+  } else if (selector.contains("region")) {
+    region = string_of(selector["region"]);
+  }
+  if (region == "full") {
+    return whole;
+  }
+  const Json& service = first(field(picture, {"service"}));
+  if (region.empty() || link_in(service).empty()) {
+    return "";
+  }
+  return fmt::format("{}/{}/{}/0/default.jpg", link_in(service), region,
+                     type_of(service) == "ImageService3" ? "max" : "full");
+}
+
+// Only an empty list says that there is nothing. A resource without its list may be a reference to anything.
+class Reader {
+ public:
+  Reader(IiifDocument& document, std::string_view url) : document_(document), url_(url) {}
+
+  void add_manifest_or_collection(const Json& resource) {
+    if (type_of(resource).ends_with("Manifest")) {
+      add_manifest(resource);
+    } else if (type_of(resource).ends_with("Collection")) {
+      add_collection(resource);
+    } else {
+      document_.problems.emplace_back("it is not the JSON of a IIIF manifest or collection");
+    }
+  }
+
+ private:
+  void add_collection(const Json& collection) {
+    if (!lists_members(collection)) {
+      document_.problems.push_back(
+          fmt::format("the collection \"{}\" has no list of members", text_in(field(collection, {"label"}))));
+    }
+    for (const char* name : kListsOfMembers) {
+      for (const Json& member : each(field(collection, {name}))) {
+        add_member(member);
+      }
+    }
+    for (const Json& page : each(field(collection, {"next"}))) {
+      add_member(page);
+    }
+  }
+
+  void add_member(const Json& member) {
+    const std::string url = link_in(member);
+    const bool is_only_here = url != without_fragment(url) && without_fragment(url) == without_fragment(url_);
+    const bool is_embedded = is_only_here || (type_of(member).ends_with("Collection") && lists_members(member));
+    const size_t earlier_parts = document_.parts.size();
+    if (is_embedded) {
+      add_manifest_or_collection(member);
+    }
+    // Some servers give each reference an empty list.
+    if (!is_only_here) {
+      document_.parts.push_back({url, document_.parts.size() > earlier_parts});
+    }
+  }
+
+  void add_manifest(const Json& manifest) {
+    const LabelChange label = label_within({}, manifest);
+    std::vector<std::pair<const Json*, LabelChange>> canvases;
+    // Further sequences only put the first one's canvases in another order, and are rightly just referred to.
+    for (const Json& sequence : manifest.contains("sequences") ? each(manifest["sequences"]) : each(manifest)) {
+      for (const Json& canvas : each(field(sequence, {"canvases", "items"}))) {
+        canvases.emplace_back(&canvas, label_within(label_within(label, sequence), canvas));
+      }
+    }
+    const std::string title = text_in(field(manifest, {"label"}));
+    if (canvases.empty()) {
+      document_.problems.push_back(fmt::format("the manifest \"{}\" has no canvas", title));
+    }
+    for (auto& [canvas, own_label] : canvases) {
+      const std::string part = canvases.size() > 1 ? text_in(field(*canvas, {"label"})) : "";
+      if (!title.empty() || !part.empty()) {
+        own_label.title = fmt::format("{}{}{}", title, title.empty() || part.empty() ? "" : ", ", part);
+      }
+      add_canvas(*canvas, own_label);
+    }
+  }
+
+  void add_canvas(const Json& canvas, const LabelChange& label) {
+    // Version 2 has no pages between a canvas and its annotations.
+    for (const Json& page : canvas.contains("images") ? each(canvas) : contents_of(canvas, {"items"}, label)) {
+      for (const Json& annotation : contents_of(page, {"images", "items"}, label)) {
+        for (const Json& body : contents_of(annotation, {"body", "resource"}, label)) {
+          add_body(body, label_within(label_within(label, page), annotation), nullptr);
+        }
+      }
+    }
+  }
+
+  void add_body(const Json& body, const LabelChange& outer_label, const Json& selector) {
+    const LabelChange label = label_within(outer_label, body);
+    if (const std::string type = type_of(body); type.ends_with("Choice")) {
+      add_body(first(field(body, {"default", "items"})), label, selector);
+    } else if (type.ends_with("SpecificResource")) {
+      add_body(field(body, {"source", "full"}), label, body.contains("selector") ? first(body["selector"]) : selector);
+    } else if (type.empty() || type.ends_with("Image")) {
+      if (const std::string url = url_of(body, selector); is_url(url)) {
+        document_.rows.push_back({.file = url, .label = label});
+      } else {
+        report(label, is_url(link_in(body)) ? "shows a part of a picture, which no image service offers" : kNoPicture);
+      }
+    }
+  }
+
+  std::span<const Json> contents_of(const Json& resource, Names names, const LabelChange& label) {
+    if (field(resource, names).is_null()) {
+      report(label, kNoPicture);
+    }
+    return each(field(resource, names));
+  }
+
+  void report(const LabelChange& canvas, std::string_view problem) {
+    document_.problems.push_back(fmt::format("\"{}\" {}", canvas.title.value_or(""), problem));
+  }
+
+  static constexpr std::string_view kNoPicture = "has no picture at an http or https address";
+
+  IiifDocument& document_;
+  std::string_view url_;
+};
+
+}  // namespace
+
+IiifDocument IiifDocument::of(const Json& json, std::string_view url) {
+  IiifDocument document;
+  Reader(document, url).add_manifest_or_collection(json);
+  return document;
+}
+
+}  // namespace mosaic::app::client

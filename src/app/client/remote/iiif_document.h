@@ -1,0 +1,26 @@
+// One document of the IIIF Presentation API, version 2 or 3.
+#pragma once
+
+#include "app/client/manifest.h"
+#include "app/client/peer_client.h"
+
+namespace mosaic::app::client {
+
+struct IiifDocument {
+  struct Part {
+    std::string url;
+    // It stands within this document, and need not have one of its own.
+    bool is_embedded = false;
+  };
+
+  // One for each picture on each canvas, with its URL as the file.
+  std::vector<ManifestRow> rows;
+  // The members and pages of a collection.
+  std::vector<Part> parts;
+  // Whatever may stand for a picture that is not among the rows or in the parts.
+  std::vector<std::string> problems;
+
+  static IiifDocument of(const Json& json, std::string_view url);
+};
+
+}  // namespace mosaic::app::client

@@ -1,0 +1,113 @@
+"""Which pictures and rights a IIIF document stands for, and which documents have not been read whole."""
+
+import json
+from pathlib import Path
+
+import pytest
+from test_remote_pictures import site, titles  # noqa: F401
+from test_syncs import client, peer, scan  # noqa: F401
+
+# ruff: noqa: F811
+
+
+def image(number, **fields):
+    return {"id": f"SITE/{number}.tif", "type": "Image", **fields}
+
+
+def canvas(label, body, **annotation):
+    return {"label": label, "items": [{"items": [{"body": body, **annotation}]}]}
+
+
+def manifest(*canvases, **fields):
+    return {"type": "Manifest", "items": canvases, **fields}
+
+
+def collection(*members, **fields):
+    items = [{"id": f"SITE/{member}"} if isinstance(member, str) else member for member in members]
+    return {"type": "Collection", "items": items, **fields}
+
+
+@pytest.fixture
+def sync(peer, site):
+    def serve_and_sync(**documents):
+        for name, document in documents.items():
+            text = document if isinstance(document, str) else json.dumps(document)
+            Path("www", name).write_text(text.replace("SITE", site.url))
+        return peer.run("publish", "--delete", "--iiif", f"{site.url}/top", check=False)
+
+    return serve_and_sync
+
+
+@pytest.fixture
+def three_works(sync):
+    works = {name: manifest(canvas("", image(number)), label=name) for number, name in enumerate("abc", 1)}
+    assert sync(top=collection(*works), **works).returncode == 0
+
+
+def test_a_document_without_its_contents_is_not_taken_for_empty(sync, client, three_works):
+    for stub in (
+        {"type": "Manifest", "items": None},
+        {"@type": "sc:Manifest", "sequences": [{"@id": "SITE/sequence"}]},
+        {"@type": "sc:Manifest", "sequences": [{"canvases": ["SITE/canvas"]}]},
+        {"type": "Collection"},
+        manifest(),
+        manifest({"id": "SITE/canvas"}),
+        manifest(canvas("", None)),
+        collection({"id": "SITE/a#part", "type": "Collection"}),
+        collection(collection(id="SITE/missing")),
+    ):
+        done = sync(a=stub)
+        assert (done.returncode, titles(client)) == (1, ["a", "b", "c"]), stub
+    assert (sync(a=manifest({"label": "a blank page", "items": []})).returncode, titles(client)) == (0, ["b", "c"])
+
+
+def test_a_document_that_is_nested_too_deeply_is_bad(sync, client, three_works):
+    done = sync(a='{"x": ' + "[" * 200_000 + "]" * 200_000 + ', "type": "Manifest", "items": []}')
+    assert done.returncode == 1 and "levels deep" in done.stderr
+    assert "2 unchanged" in done.stdout and titles(client) == ["a", "b", "c"]
+    assert sync(a=manifest(canvas("", image(1)), summary='\\"' + "[:" * 2000)).returncode == 0
+
+
+def test_a_collection_may_stand_within_its_parent(sync, client, three_works):
+    for inner in (
+        collection("a", "b", id="SITE/top#prints"),
+        collection("a", collection("b", id="urn:etchings"), id="SITE/missing"),
+        collection("a", id="SITE/unabridged"),
+    ):
+        done = sync(top=collection(inner, "c"), unabridged=collection("a", "b"))
+        assert (done.returncode, titles(client)) == (0, ["a", "b", "c"]), inner
+
+
+def test_the_rights_nearest_to_the_picture_count(sync, client):
+    canvases = (
+        canvas("own", image(1, rights="InC")),
+        canvas("several", {"type": "Choice", "items": [image(2, license=["BY", {"@id": "NC"}])]}),
+        canvas("annotated", image(3), rights="ND"),
+        canvas("plain", image(4, rights=None)),
+    )
+    assert sync(top=manifest(*canvases, rights="CC0")).returncode == 0
+    rights = {listing.title: listing.rights for listing in client.listings()}
+    assert rights == {"own": "InC", "several": "BY NC", "annotated": "ND", "plain": "CC0"}
+
+
+def test_a_picture_whose_rights_are_disputed_is_not_published(sync, client):
+    canvases = [canvas("free", image(1)), canvas("kept", image(1, rights="InC")), canvas("other", image(2))]
+    done = sync(top=manifest(*canvases, canvas("again", image(2)), rights="CC0"))
+    assert "InC, and elsewhere CC0" in done.stderr and titles(client) == ["other"]
+
+
+def test_only_the_part_that_a_canvas_shows_is_published(sync, client, scan):
+    def part(**selector):
+        return {"type": "SpecificResource", "source": whole, "selector": selector}
+
+    whole = image(1, service=[{"id": "SITE/scan", "type": "ImageService3"}])
+    bodies = {
+        "0,0,5,5": part(type="ImageApiSelector", region="0,0,5,5"),
+        "pct:5,0,5,5": part(type="FragmentSelector", value="xywh=percent:5,0,5,5"),
+        "9,0,5,5": whole | {"id": "SITE/1.tif#xywh=9,0,5,5"},
+    }
+    files = {region: scan(f"www/scan/{region}/max/0/default.jpg", number) for number, region in enumerate(bodies, 5)}
+    done = sync(top=manifest(*map(canvas, bodies, bodies.values()), canvas("oval", part(type="SvgSelector"))))
+    assert '"oval" shows a part' in done.stderr and titles(client) == sorted(bodies)
+    for region, file in files.items():
+        assert client.search(file).results[0].listings[0].title == region
