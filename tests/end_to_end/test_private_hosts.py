@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 from internet import Internet, is_possible
+from system.marks import open_bug
 from test_picture_files import tiff, tiles
 
 from local_network import wait_for
@@ -58,3 +59,10 @@ def test_trust_ends_at_the_first_public_host(machine):
 
     assert publish(PUBLIC, PUBLIC, PUBLIC) == publish(PRIVATE, "http://localhost", PRIVATE) == (True, 1)
     assert publish(PRIVATE, PUBLIC, PRIVATE) == (False, 0)
+
+
+@open_bug("manifest-row-reaches-a-private-host")
+def test_a_row_of_a_manifest_cannot_point_to_a_private_host(machine):
+    table = machine.folder / "from-a-stranger.csv"
+    table.write_text(f"file,title\n{PRIVATE}/picture,Oak\n")
+    assert fetch(machine, "publish", "--manifest", table) == (False, 0)

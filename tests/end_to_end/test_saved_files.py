@@ -30,7 +30,7 @@ def test_a_file_is_replaced_whole_or_not_at_all(peer, client, scan):
 
 
 def test_no_separator_makes_a_formula_of_a_text_and_a_manifest_gives_it_back(peer, client, scan):
-    title = 'a;=1+1\n@b\t+c|-d\n"=e;\u2060=f;\u2060g; =h'
+    title = ' a;=1+1\n@b\t+c|-d\n"=e;\u2060=f;\u2060g; =h'
     peer.run("publish", Path(scan("f/a;=1.tif", 1)).parent, "--title", title)
     table = peer.run("list", "--csv").stdout
     assert not re.search(r'[;|\t\n]"*[-+=@]', table)

@@ -1,6 +1,7 @@
 #include "app/client/csv.h"
 
 #include <algorithm>
+#include <array>
 
 namespace mosaic::app::client {
 namespace {
@@ -9,26 +10,45 @@ constexpr std::string_view kByteOrderMark = "\ufeff";
 // The word joiner, which shows as nothing.
 constexpr std::string_view kGuard = "\u2060";
 constexpr std::string_view kFormulaSigns = "=+-@";
+// A spreadsheet that splits at something other than commas overlooks our quotes, and may begin a cell after these.
+constexpr std::string_view kOtherEndsOfCells = ";|\t\n";
+constexpr auto kSpaces = std::to_array<std::string_view>({" ", "\t", "\n", "\u00a0"});
 
-// A spreadsheet that splits at something other than commas overlooks our quotes, and may begin a cell after this.
-bool may_end_a_cell(char letter) { return std::string_view(";|\t\r\n").find(letter) != std::string_view::npos; }
-
-// It looks past guards, so that a text's own word joiner is told from one that was added.
-bool leads_to_a_formula(std::string_view text) {
-  while (text.starts_with(kGuard) || text.starts_with('"')) {
-    text.remove_prefix(text.starts_with('"') ? 1 : kGuard.size());
+// Whether a guard belongs between these two parts of a text: to keep a formula from beginning there, or our reader from
+// dropping a surrounding space or a carriage return. It looks past word joiners, so that a text's own are kept.
+bool needs_guard(std::string_view before, std::string_view after) {
+  if (before.ends_with('\r')) {
+    return true;
   }
-  return !text.empty() && kFormulaSigns.find(text.front()) != std::string_view::npos;
+  if (after.empty()) {
+    while (before.ends_with(kGuard)) {
+      before.remove_suffix(kGuard.size());
+    }
+    return std::ranges::any_of(kSpaces, [&](std::string_view space) { return before.ends_with(space); });
+  }
+  if (before.empty()) {
+    while (after.starts_with(kGuard)) {
+      after.remove_prefix(kGuard.size());
+    }
+    return std::ranges::any_of(kSpaces, [&](std::string_view space) { return after.starts_with(space); });
+  }
+  if (kOtherEndsOfCells.find(before.back()) == std::string_view::npos) {
+    return false;
+  }
+  while (after.starts_with(kGuard) || after.starts_with('"')) {
+    after.remove_prefix(after.starts_with('"') ? 1 : kGuard.size());
+  }
+  return after.substr(0, 1).find_first_of(kFormulaSigns) == 0;
 }
 
 std::string without_guards(std::string_view cell) {
   std::string text;
   while (!cell.empty()) {
-    text += cell.front();
-    cell.remove_prefix(1);
-    if (cell.starts_with(kGuard) && may_end_a_cell(text.back()) && leads_to_a_formula(cell)) {
+    if (cell.starts_with(kGuard) && needs_guard(text, cell.substr(kGuard.size()))) {
       cell.remove_prefix(kGuard.size());
     }
+    text += cell.substr(0, 1);
+    cell.remove_prefix(cell.empty() ? 0 : 1);
   }
   return text;
 }
@@ -36,7 +56,7 @@ std::string without_guards(std::string_view cell) {
 std::string without_surrounding_space(std::string_view text) {
   for (size_t size = 0; size != text.size();) {
     size = text.size();
-    for (const std::string_view space : {" ", "\t", "\n", "\u00a0"}) {
+    for (const std::string_view space : kSpaces) {
       text.remove_prefix(text.starts_with(space) ? space.size() : 0);
       text.remove_suffix(text.ends_with(space) ? space.size() : 0);
     }
@@ -64,21 +84,22 @@ class CsvParser {
       while (!at_end_of_cell()) {
         cell += take();
       }
-      row.cells.push_back(without_surrounding_space(without_guards(cell)));
+      row.cells.push_back(without_guards(without_surrounding_space(cell)));
     } while (!done() && take() == separator_);
     return row;
   }
 
  private:
-  // Every line ending comes back as '\n'.
+  // Every line ending comes back as '\n', unless it is guarded.
   char take() {
     const char taken = rest_.front();
+    const bool is_guarded = rest_.substr(1).starts_with(kGuard);
     rest_.remove_prefix(rest_.starts_with("\r\n") ? 2 : 1);
     if (taken != '\r' && taken != '\n') {
       return taken;
     }
     ++line_;
-    return '\n';
+    return is_guarded ? taken : '\n';
   }
 
   void skip_spaces() { rest_.remove_prefix(std::min(rest_.find_first_not_of(' '), rest_.size())); }
@@ -119,12 +140,11 @@ std::vector<CsvRow> parse_csv(std::string_view text, char separator) {
 
 // A spreadsheet takes no cell for a formula that begins with a space, and the manifest's reader drops that.
 std::string csv_cell(std::string_view text) {
-  std::string cell = text.find_first_of("=+-@\t\r") == 0 ? "\" " : "\"";
-  for (size_t place = 0; place < text.size(); ++place) {
-    cell.append(text[place] == '"' ? 2 : 1, text[place]);
-    if (may_end_a_cell(text[place]) && leads_to_a_formula(text.substr(place + 1))) {
-      cell += kGuard;
-    }
+  std::string cell = text.find_first_of(kFormulaSigns) == 0 || text.starts_with('\r') ? "\" " : "\"";
+  for (size_t place = 0; place <= text.size(); ++place) {
+    const std::string_view rest = text.substr(place);
+    cell += needs_guard(text.substr(0, place), rest) ? kGuard : "";
+    cell += rest.starts_with('"') ? "\"\"" : rest.substr(0, 1);
   }
   return cell + '"';
 }
