@@ -7,7 +7,7 @@ import pytest
 from proxy import BUSY, proxying
 from test_syncs import client, peer, scan  # noqa: F401
 
-from local_network import another_publisher, mosaic
+from local_network import another_publisher, mosaic, wait_for
 from mosaic_client import Client
 
 # ruff: noqa: F811
@@ -106,3 +106,13 @@ def test_a_run_that_broke_off_is_resumed(peer, stranger):
         assert resumed <= len(HELD_BY_OTHERS) + 1
         mosaic(*command)
     assert len(searches) == 6 + resumed + 6
+
+
+def test_a_blocked_image_is_named_and_the_others_are_searched(new_network, peer, client, stranger):
+    (blocked,) = client.listings(name="alone.tif")
+    peer.run(
+        "block", "--image", blocked.id, "--reason", "a complaint", "--steward-key", new_network.folder / "steward.key"
+    )
+    wait_for(lambda: peer.request("GET", f"/v1/images/{blocked.id}").status == 404, "the block", 30)
+    report = peer.ask("copies")
+    assert (groups(report), [listing["name"] for listing in report["partial"]]) == ([DUPLICATES], ["alone.tif"])

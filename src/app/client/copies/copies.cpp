@@ -30,11 +30,12 @@ Json copies_of(PeerClient& client, const Json& listing, const std::string& whose
     Json answer = client.call(request, "results");
     return answer["partial"] == true ? client.call(request, "results") : answer;
   } catch (const Rejected& rejected) {
-    // It has been removed since the catalogue was read, or a recovery has lost it.
-    if (rejected.code != "not_found" || !client.own_record(listing["id"])["listings"].empty()) {
+    if (rejected.code != "not_found") {
       throw;
     }
-    return {{"results", Json::array()}, {"partial", listing.value("lost", false)}};
+    // It has been removed since the catalogue was read, a recovery has lost it, or a block hides it.
+    const bool is_hidden = !client.own_record(listing["id"])["listings"].empty();
+    return {{"results", Json::array()}, {"partial", is_hidden || listing.value("lost", false)}};
   }
 }
 
@@ -77,7 +78,7 @@ void print(const Report& report, const PeerOptions& peer, const Options& options
                counted(report.images, "image"));
   }
   if (!report.partial.empty()) {
-    fmt::print(stderr, "This report is partial: {} may have further copies, such as\n",
+    fmt::print(stderr, "This report is partial: {} may have further copies, or be blocked, such as\n",
                counted(report.partial.size(), "image"));
     for (size_t number = 0; number < std::min(report.partial.size(), kPartialNamesShown); ++number) {
       fmt::print(stderr, "  {}  {}\n", shown(report.partial[number]["id"]), shown(report.partial[number]["name"]));
