@@ -56,6 +56,8 @@ Sixteen cases in `tests/end_to_end/test_mirroring.py` failed before that.
 
 Two folders that first sync one listing at the same moment can overwrite each other's claim. The loser's next sync adds it again, and brings back listing and texts if they went meanwhile.
 
+The rules were [revised later](one-rule-for-each-question-of-a-sync.md).
+
 ## The limit of a half
 
 New pictures do not count among those that stay. Another disk that is mounted in the folder's place brings many, and they would outvote the old ones.

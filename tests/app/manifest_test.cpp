@@ -113,12 +113,12 @@ TEST(Manifest, MatchesRowsToFilesOrSaysWhyNot) {
   const Manifest manifest =
       parse_manifest("file,title\n.\\x\\a.jpg,1\nb.jpg,2\na.jpg,3\nc.jpg,4\ny/b.jpg,5\ny/b.jpg,2\n,6\n");
   const ManifestMatch match = match_manifest(manifest, "/absent", files);
-  EXPECT_EQ(match.row_of_file, (std::vector<const ManifestRow*>{&manifest.rows[0], nullptr, &manifest.rows[4]}));
+  EXPECT_EQ(match.row_of_file, (std::vector<const ManifestRow*>{&manifest.rows[0], nullptr, nullptr}));
   EXPECT_EQ(match.problems, (std::vector<std::string>{
                                 "line 4: \"a.jpg\" could be /absent/x/a.jpg or /absent/y/a.jpg; add its folder",
                                 "line 5: there is no file \"c.jpg\"",
                                 "line 3: line 6 says something else about \"b.jpg\", and was used",
-                                "line 7: line 6 says something else about \"y/b.jpg\", and was used",
+                                "line 7: line 6 says something else about \"y/b.jpg\", so neither was used",
                                 "line 8: the row names no file",
                             }));
 }

@@ -29,6 +29,22 @@ def names(client):
     return sorted(listing.name for listing in client.listings())
 
 
+def titles(client):
+    """By name, of the listings that have one."""
+    return sorted((listing.name, listing.title) for listing in client.listings() if listing.title)
+
+
+def edit(client, name, **changes):
+    (listing,) = client.listings(name=name)
+    client.edit(listing.id, name=name, **changes)
+    return listing.id
+
+
+def write_names(rows):
+    Path("m.csv").write_text("file,listing name\n" + "".join(f"{file},{name}\n" for file, name in rows.items()))
+    return "--manifest", "m.csv"
+
+
 def write_manifest(*files, name="m.csv"):
     Path(name).write_text("file,title\n" + "".join(f"{file},A title\n" for file in files))
     return "--manifest", name
@@ -260,3 +276,20 @@ def test_a_list_is_a_manifest_that_restores_its_texts(peer, client, scan, folder
     peer.run("publish", "f", "--title", "A mistake", "--rights", "")
     peer.run("publish", "f", "--manifest", "list.csv")
     assert set(client.listings()) == before
+
+
+def test_a_list_changes_no_file_whose_name_has_several_sets_of_texts(peer, client, scan, folder):
+    pages = peer.ask("publish", scan("f/album.tif", 5, 6))["files"][0]["page_ids"]
+    client.edit(pages[1], name="album.tif", title="A page")
+    peer.run("publish", scan("maps/1.tif", 7))
+    before = set(client.listings())
+    Path("list.csv").write_text(peer.run("list", "--csv").stdout)
+    done = peer.run("publish", "f", "--manifest", "list.csv", check=False)
+    assert set(client.listings()) == before
+    assert done.stderr.count("neither was used") == 2
+
+
+@pytest.mark.parametrize("target", [["1.tif"], ["--name", "1.tif"]], ids=" ".join)
+def test_under_is_refused_beside_a_name(peer, client, folder, target):
+    assert "--under takes" in peer.run("remove", "f/2.tif", *target, "--under", "2.tif", check=False).stderr
+    assert names(client) == ALL

@@ -44,6 +44,22 @@ PublishOptions with_force_for_one_purpose(PublishOptions options) {
   return options;
 }
 
+CLI::Option* add_ids(CLI::App& command, const std::string& name, std::set<search::ImageId>& ids,
+                     const std::string& help) {
+  const auto take = [name, &ids](const std::vector<std::string>& texts) {
+    for (const std::string& text : texts) {
+      const std::optional<search::ImageId> id = search::ImageId::parse(text);
+      if (!id) {
+        throw CLI::ValidationError(name, "an id has 32 hexadecimal digits");
+      }
+      ids.insert(*id);
+    }
+  };
+  return command.add_option_function<std::vector<std::string>>(name, take, help)
+      ->type_name("ID")
+      ->allow_extra_args(false);
+}
+
 class Commands {
  public:
   explicit Commands(CLI::App& program) : program_(program) {}
@@ -83,25 +99,18 @@ class Commands {
                   "No line of the manifest is in UTF-8, though it may look so")
         ->needs(manifest);
     command.add_flag("--replace", options.replace, "Remove your earlier images of the same name, as after a rescan");
-    const auto add_earlier_scans = [&](const std::vector<std::string>& ids) {
-      for (const std::string& text : ids) {
-        const std::optional<search::ImageId> id = search::ImageId::parse(text);
-        if (!id) {
-          throw CLI::ValidationError("--earlier-scan", "an id has 32 hexadecimal digits");
-        }
-        options.earlier_scans.insert(*id);
-      }
-    };
-    command
-        .add_option_function<std::vector<std::string>>(
-            "--earlier-scan", add_earlier_scans, "This image is the file's earlier scan, though no sync has seen it")
-        ->type_name("ID")
-        ->allow_extra_args(false);
+    add_ids(command, "--earlier-scan", options.earlier_scans,
+            "This image is the file's earlier scan, though no sync has seen it");
+    add_ids(command, "--only-page", options.only_pages,
+            "Publish only this page of the file, and leave the others as they are")
+        ->excludes("--replace");
     command.add_flag(
         "--force", options.force,
         "Publish unchanged files too, those that you removed and, without --replace, withdrawn thumbnails");
-    command.add_flag("--delete", options.deletes,
-                     "Remove the folder's listings whose file or row is gone. --force then only overrides its doubts");
+    command
+        .add_flag("--delete", options.deletes,
+                  "Remove the folder's listings whose file or row is gone. --force then only overrides its doubts")
+        ->excludes("--only-page");
     command.add_flag("--take-over", options.takes_over,
                      "Say that no other folder or manifest has these listings any more, as after a move");
     command.add_flag("--dry-run", options.dry_run, "Only show what would be published and removed");

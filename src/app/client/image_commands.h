@@ -33,6 +33,7 @@ struct PublishOptions {
   bool is_only_encoding = false;
   bool replace = false;
   std::set<search::ImageId> earlier_scans;
+  std::set<search::ImageId> only_pages;
   bool force = false;
   bool deletes = false;
   bool deletes_despite_doubts = false;

@@ -391,8 +391,9 @@ fs::path find_collection(const Manifest& manifest, const fs::path& manifest_fold
 
 }  // namespace
 
-std::string contradiction(const ManifestRow& used, const ManifestRow& other) {
-  return fmt::format("line {} says something else about \"{}\", and was used", used.line, other.file);
+std::string contradiction(const ManifestRow& first, const ManifestRow& other, bool is_first_used) {
+  return fmt::format("line {} says something else about \"{}\", {}", first.line, other.file,
+                     is_first_used ? "and was used" : "so neither was used");
 }
 
 ManifestMatch match_manifest(const Manifest& manifest, const fs::path& manifest_folder,
@@ -427,11 +428,11 @@ ManifestMatch match_manifest(const Manifest& manifest, const fs::path& manifest_
   const auto problem = [&](const ManifestRow& row, const std::string& text) {
     match.problems.push_back(fmt::format("line {}: {}", row.line, text));
   };
-  std::set<size_t> cut_lines;
+  std::set<size_t> unused_lines;
   const auto lacks_file = [&](const ManifestRow& row, const std::string& text) {
     problem(row, text);
     for (const size_t line : row.may_belong_to) {
-      cut_lines.insert(line);
+      unused_lines.insert(line);
       match.problems.push_back(fmt::format(
           "lines {} and {} may be one row, so neither was used; quote a cell that holds a line break, correct the "
           "file's name, or delete a line that is no row",
@@ -474,18 +475,22 @@ ManifestMatch match_manifest(const Manifest& manifest, const fs::path& manifest_
     } else if (!fitting.empty()) {
       const ManifestRow*& chosen = match.row_of_file[fitting.front()];
       const ManifestRow* other = &row;
-      if (const ptrdiff_t parts = at_path.empty() ? 1 + std::ranges::count(name, '/') : PTRDIFF_MAX;
-          parts > parts_given[fitting.front()]) {
+      const ptrdiff_t parts = at_path.empty() ? 1 + std::ranges::count(name, '/') : PTRDIFF_MAX;
+      const bool is_tie = parts == parts_given[fitting.front()];
+      if (parts > parts_given[fitting.front()]) {
         std::swap(chosen, other);
         parts_given[fitting.front()] = parts;
       }
       if (other != nullptr && other->label != chosen->label) {
-        problem(*other, contradiction(*chosen, *other));
+        problem(*other, contradiction(*chosen, *other, !is_tie));
+        if (is_tie) {
+          unused_lines.insert(chosen->line);
+        }
       }
     }
   }
   std::ranges::replace_if(
-      match.row_of_file, [&](const ManifestRow* row) { return row != nullptr && cut_lines.contains(row->line); },
+      match.row_of_file, [&](const ManifestRow* row) { return row != nullptr && unused_lines.contains(row->line); },
       nullptr);
   return match;
 }

@@ -35,7 +35,7 @@ Manifest parse_manifest(std::string_view utf8);
 Manifest read_manifest(const std::filesystem::path& path, const std::string& encoding, bool is_only_encoding = false);
 
 // Why `other` is not used.
-std::string contradiction(const ManifestRow& used, const ManifestRow& other);
+std::string contradiction(const ManifestRow& first, const ManifestRow& other, bool is_first_used = false);
 
 struct ManifestMatch {
   // For each file its row, or null.
@@ -47,7 +47,7 @@ struct ManifestMatch {
 // A row names a file by its name in the folder being published, by its path from `manifest_folder`, by that name after
 // the folder's own, or by the last part of its path alone. A row for a file that exists but is not among `files` is no
 // problem, unless it lies in one of the `folders` that they were found in. A row that a line break may have cut
-// goes to no file.
+// goes to no file, and nor do rows that fit one file equally well and contradict each other.
 ManifestMatch match_manifest(const Manifest& manifest, const std::filesystem::path& manifest_folder,
                              std::span<const InputFile> files, std::span<const std::filesystem::path> folders = {});
 

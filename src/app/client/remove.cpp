@@ -138,6 +138,13 @@ bool erase_texts_if_deleted(PeerClient& peer, const sync::Entry& entry) {
   return note && note->is_gone;
 }
 
+// Once a listing has ended, only its note can keep the thumbnail from returning.
+void note_withdrawal(PeerClient& peer, sync::Key key) {
+  if (std::optional<sync::Note> note = sync::read_note(peer, key); note && !std::exchange(note->is_withdrawn, true)) {
+    sync::save_note(peer, key, *note);
+  }
+}
+
 // What --delete has ended would otherwise return with its file.
 void remove_deleted_for_good(PeerClient& peer, const std::string& name) {
   sync::Survey survey;
@@ -154,6 +161,10 @@ Json remove_named(PeerClient& peer, const std::string& given, const std::string&
   std::map<std::string, size_t> listed{{as_utf8(given), 0}};
   for (const Json& listing : given.empty() ? Json::array() : peer.listings_named_like(as_utf8(given))) {
     ++listed[listing["name"]];
+    if (listing.value("thumbnail_withdrawn", false)) {
+      note_withdrawal(peer, {sync::tag_of(listing["name"].get<std::string>()),
+                             search::ImageId::parse(listing["id"].get<std::string>()).value()});
+    }
   }
   Json result = nothing_removed();
   bool found = false;
@@ -171,8 +182,11 @@ Json remove_named(PeerClient& peer, const std::string& given, const std::string&
       }
     }
   }
-  result = found ? result : result_for_old_name(peer, as_utf8(given));
-  remove_deleted_for_good(peer, as_utf8(given));
+  result = found ? result : Json();
+  for (const std::string& spelling : std::set{as_utf8(given), composed(as_utf8(given)), decomposed(as_utf8(given))}) {
+    result = result.is_null() ? result_for_old_name(peer, spelling) : result;
+    remove_deleted_for_good(peer, spelling);
+  }
   if (result.is_null()) {
     throw Rejected("not_found", "nothing was removed: " + if_none + "; `mosaic list` shows your names");
   }
@@ -231,6 +245,11 @@ void require_no_unread_pages(PeerClient& peer, const PossibleIds& possible) {
   }
 }
 
+bool is_only_a_name(const InputFile& file) {
+  std::error_code ignored;
+  return !id_in_place_of(file) && !std::filesystem::exists(file.path, ignored);
+}
+
 class Removal {
  public:
   Removal(const PeerOptions& peer, const RemoveOptions& options)
@@ -243,6 +262,10 @@ class Removal {
         of_folders_(files_.size()),
         results_(files_.size()) {
     for (InputFile& file : files_) {
+      if (options.under && given_.contains(file.path) && is_only_a_name(file)) {
+        throw std::runtime_error(printable(
+            fmt::format("nothing was removed: --under takes ids and files, and {} is neither", file.path.string())));
+      }
       // What no version can read has not been published.
       file.optional |= !given_.contains(file.path) && !has_image_ending(file.path);
     }
@@ -304,7 +327,7 @@ class Removal {
     if (!file.system_folder.empty() && !is_published_from_system_folder(file, worker)) {
       return Json{{"status", "ignored"}, {"message", "no listing of it is named after " + file.system_folder}};
     }
-    if (std::error_code ignored; !id_in_place_of(file) && !std::filesystem::exists(file.path, ignored)) {
+    if (is_only_a_name(file) && !options_.under) {
       return remove_named(worker.peer, file.path, "that is no id, no file, and no name of a listing of yours");
     }
     const PossibleIds possible = possible_ids(file, reader_, worker.extractors, looks_);
@@ -312,7 +335,13 @@ class Removal {
       require_no_unread_pages(worker.peer, possible);
     }
     Result& result = results_[position] = {.unread = possible.unread};
-    const std::set<std::string> names = remove_images(worker.peer, possible.ids, result);
+    sync::Survey survey;
+    read_names(worker.peer, possible.ids, survey);
+    if (!possible.unread && !id_in_place_of(file) &&
+        std::ranges::all_of(possible.ids, [&](search::ImageId id) { return survey.of(id).empty(); })) {
+      note_looks(worker, file);
+    }
+    const std::set<std::string> names = remove_images(worker.peer, possible.ids, survey, result);
     if (options_.under || id_in_place_of(file)) {
       return finish(position);
     }
@@ -325,14 +354,33 @@ class Removal {
     return finish(position, count_namesakes(worker.peer, names, possible.ids));
   }
 
+  // So that a sync knows the rescans of a file that it has never seen.
+  void note_looks(BatchWorker& worker, const InputFile& file) const {
+    sync::NoteBatch looks;
+    sync::NoteBatch notes;
+    const sync::Note note{.since = sync::read_run_number(worker.peer), .features_version = vision::kFeaturesVersion};
+    for (const vision::Features& page : read_pages(file, worker.extractors)) {
+      const sync::Key key{options_.under ? sync::tag_of(*options_.under) : sync::kEveryName,
+                          search::ImageId::of(page.descriptors)};
+      looks.add(key.image, sync::Look::of(page));
+      looks.add(key, sync::kKeptOut);
+      notes.add(key, note);
+    }
+    looks.save(worker.peer);
+    notes.save(worker.peer);
+  }
+
   // Returns the names that they had.
-  std::set<std::string> remove_images(PeerClient& peer, const std::set<search::ImageId>& ids, Result& result) {
-    sync::Survey survey;
+  std::set<std::string> remove_images(PeerClient& peer, const std::set<search::ImageId>& ids, sync::Survey& survey,
+                                      Result& result) {
     NamesOfImages images = read_names(peer, ids, survey);
     for (const search::ImageId id : ids) {
       for (const sync::Entry& entry : survey.of(id)) {
         if (!options_.under || entry.key.name == sync::tag_of(*options_.under)) {
           result.was_deleted |= erase_texts_if_deleted(peer, entry);
+          if (entry.live && entry.live->is_withdrawn) {
+            note_withdrawal(peer, entry.key);
+          }
         }
       }
     }
@@ -416,6 +464,9 @@ class Removal {
 bool remove_images(const PeerOptions& peer, const RemoveOptions& options) {
   if (options.targets.empty() && options.names.empty()) {
     throw std::runtime_error("say what to remove: an id, a file, a folder or a --name");
+  }
+  if (options.under && !options.names.empty()) {
+    throw std::runtime_error("nothing was removed: --under takes ids and files, and does not go with --name");
   }
   Batch batch(peer, describe);
   Removal(peer, options).run(batch);

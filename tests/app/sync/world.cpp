@@ -206,7 +206,8 @@ World::Attempt World::attempt(const Action& action, const Holdings& holdings, co
     File& file = sync.files.emplace_back(File{.name = name,
                                               .naming = action.has_chosen_names ? Naming::option : Naming::path,
                                               .given = name == action.name ? given : GivenTexts(),
-                                              .collection = static_cast<Collection>(action.folder)});
+                                              .collection = static_cast<Collection>(action.folder + 2),
+                                              .place = Place{hash64(name, action.folder)}});
     std::ranges::transform(pages, std::back_inserter(file.pages), [](Picture page) { return Page{.id = page.id()}; });
     for (const Entry* entry : holdings.named(tag_of(name))) {
       const auto is_its_copy = [&](Picture page) { return page.work == Picture::of(entry->key.image).work; };

@@ -60,7 +60,7 @@ class Advice {
         peer_(peer) {}
 
   Json give() {
-    const char* all_pages = file_.pages.size() > 1 ? ", and any page that you removed may return" : "";
+    const char* all_pages = warning_about_pages();
     switch (doubt_.kind) {
       case Kind::damaged:
         message_ += ". If so, put the sound file back";
@@ -77,7 +77,7 @@ class Advice {
         break;
       case Kind::like_deleted:
         offer_choices();
-        offer("it is another work", alone(&kNoTexts, false));
+        offer("it is another work", alone(&kNoTexts, false) + only_pages());
         break;
       case Kind::two_sets_of_texts:
       case Kind::shared_page:
@@ -106,7 +106,7 @@ class Advice {
 
   Json give_for_orphan(const std::string& name) {
     message_ = fmt::format("{} has its look, and lacks its texts", as_utf8(path_));
-    offer("that is its rescan", alone(&doubt_.choices.front(), false));
+    offer("they are that file's", alone(&doubt_.choices.front(), false) + only_pages());
     offer("it is to go with its texts", command_to_remove(doubt_.other->image, name, peer_));
     return {{"message", message_}, {"advice", offers_}};
   }
@@ -117,9 +117,26 @@ class Advice {
     offers_.push_back({{"if", condition}, {"run", command}});
   }
 
+  const char* warning_about_pages() const {
+    return file_.pages.size() > 1 ? ", and any page that you removed may return" : "";
+  }
+
+  // The other pages have their own texts, and may have been removed.
+  std::string only_pages() const {
+    std::string options;
+    for (const ImageId page : file_.pages.size() > 1 ? doubt_.pages : std::vector<ImageId>()) {
+      options += option("only-page", page.text());
+    }
+    return options;
+  }
+
   void offer_choices() {
+    const std::string pages = doubt_.kind == Kind::shared_page ? "" : only_pages();
+    const std::string reach =
+        pages.empty() && file_.pages.size() > 1 ? fmt::format(" for every page{}", warning_about_pages()) : "";
     for (const Texts& texts : std::span(doubt_.choices).first(std::min(doubt_.choices.size(), kMostChoices))) {
-      offer(offers_.empty() ? "these are its texts" : "these are", alone(&texts, doubt_.other.has_value()));
+      offer((offers_.empty() ? "these are its texts" : "these are") + reach,
+            alone(&texts, doubt_.other.has_value()) + pages);
     }
   }
 
@@ -210,17 +227,18 @@ Json explain(std::span<const Doubt> doubts, const Selection& selection, size_t p
   return Advice(doubts, selection, position, options, peer).give();
 }
 
-Json explain_possible_rescan(const Entry& orphan, const Texts& texts, const Selection& selection, size_t position,
-                             const PublishOptions& options, const PeerOptions& peer) {
-  const Doubt doubt{.kind = Kind::like_deleted, .other = orphan.key, .choices = {texts}};
+Json explain_possible_rescan(const Entry& orphan, ImageId page, const Texts& texts, const Selection& selection,
+                             size_t position, const PublishOptions& options, const PeerOptions& peer) {
+  const Doubt doubt{.kind = Kind::like_deleted, .other = orphan.key, .pages = {page}, .choices = {texts}};
   return Advice({&doubt, 1}, selection, position, options, peer).give_for_orphan(orphan.live->name);
 }
 
-Json explain_other_claim(const Entry& orphan, const PeerOptions& peer) {
+Json explain_other_claim(const Entry& orphan, bool is_ours, const PeerOptions& peer) {
   const std::string command = command_to_remove(orphan.key.image, orphan.live->name, peer);
-  return {{"message", fmt::format("another folder or manifest has it too. If this one has taken that one's place, add "
-                                  "--take-over. If it is to go anyway, run `{}`",
-                                  command)},
+  const char* reason =
+      is_ours ? "another folder or manifest has it too. If this one has taken that one's place, add --take-over"
+              : "only another manifest has had it";
+  return {{"message", fmt::format("{}. If it is to go anyway, run `{}`", reason, command)},
           {"advice", {{{"if", "it is to go anyway"}, {"run", command}}}}};
 }
 

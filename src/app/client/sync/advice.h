@@ -13,9 +13,11 @@ Json explain(std::span<const Doubt> doubts, const Selection& selection, size_t p
              const PeerOptions& peer);
 // A few words on why the doubt keeps a listing.
 std::string reason_for(const Doubt& doubt);
-// The same for a listing whose file is gone, and that --delete keeps. The file at `position` may need `texts`.
-Json explain_possible_rescan(const Entry& orphan, const Texts& texts, const Selection& selection, size_t position,
-                             const PublishOptions& options, const PeerOptions& peer);
-Json explain_other_claim(const Entry& orphan, const PeerOptions& peer);
+// The same for a listing whose file is gone, and that --delete keeps. That page of the file at `position` may need
+// `texts`.
+Json explain_possible_rescan(const Entry& orphan, ImageId page, const Texts& texts, const Selection& selection,
+                             size_t position, const PublishOptions& options, const PeerOptions& peer);
+// `is_ours` says whether the command has had the listing too.
+Json explain_other_claim(const Entry& orphan, bool is_ours, const PeerOptions& peer);
 
 }  // namespace mosaic::app::client::sync

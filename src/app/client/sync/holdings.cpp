@@ -1,6 +1,21 @@
 #include "app/client/sync/holdings.h"
 
+#include <algorithm>
+
 namespace mosaic::app::client::sync {
+
+bool Note::is_claimed_by(Collection one) const {
+  return std::ranges::any_of(claims, [&](const Claim& claim) { return claim.collection == one && !claim.has_lapsed; });
+}
+
+void Note::pass_to_claimant() {
+  const auto next = std::ranges::find(claims, false, &Claim::has_lapsed);
+  if (next != claims.end() && !is_claimed_by(collection)) {
+    collection = next->collection;
+    place = next->place;
+    subfolders.clear();
+  }
+}
 
 const Entry& Holdings::at(Key key) const {
   static const Entry kNothing;

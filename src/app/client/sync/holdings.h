@@ -69,10 +69,12 @@ struct Note {
   uint64_t file_bytes = 0;
   // The number of the run that first noted it.
   uint64_t since = 0;
+  // Zero if only `mosaic remove` has read the file.
   uint32_t pages = 0;
   uint32_t features_version = 0;
   bool is_withdrawn = false;
-  // A sync has begun to list its picture under another name, so this one may end.
+  // A sync has begun to list its picture under another name, so this one may end, and that keeps no file out. If it is
+  // gone, a sync has begun to hand its texts to another listing.
   bool is_moving = false;
   // A sync has begun to end it because its file was gone, so that ending keeps no file out.
   bool is_gone = false;
@@ -80,7 +82,14 @@ struct Note {
   Texts texts_when_gone;
   // --delete ends the listing only once all have lapsed.
   std::vector<Claim> claims;
+  // The number of the run that found the file gone. Version 0.5.0 leaves it zero.
+  uint64_t gone_since = 0;
+  // As from `subfolders_above`, if a manifest gives names, which do not show where their files lie.
+  std::vector<uint64_t> subfolders;
 
+  bool is_claimed_by(Collection one) const;
+  // A collection that has let go leaves the listing to one that has not.
+  void pass_to_claimant();
   bool operator==(const Note&) const = default;
 };
 

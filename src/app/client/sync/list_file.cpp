@@ -8,6 +8,8 @@ using Kind = Doubt::Kind;
 
 // Bounds a note, though a container gets a new host name for each sync.
 constexpr size_t kMostClaims = 64;
+// Stands for those that a note has no room for, so only --take-over makes it lapse.
+constexpr Claim kFurtherClaims{.collection = Collection{1}};
 
 // REQUIRES: it is live or was deleted.
 const Texts& last_texts(const Entry& entry) { return entry.live ? entry.live->texts : entry.note->texts_when_gone; }
@@ -28,6 +30,24 @@ std::optional<std::string> shared_text(const Entries& entries, size_t text) {
 
 bool was_deleted(const Entry& entry) { return !entry.live && entry.note && entry.note->is_gone; }
 
+// Its file may return, and find it as if it had stayed.
+bool awaits_return(const Entry& entry) { return was_deleted(entry) && !entry.is_removed(); }
+
+uint64_t run_of_deletion(const Entry& entry) { return std::max(entry.note->since, entry.note->gone_since); }
+
+// Whether one of `kin` has been listed since it was deleted, and so has a later word on its texts.
+bool is_outdated(const Entry& deleted, const Entries& kin) {
+  return any(kin, [&](const Entry& other) {
+    return other.note && other.was_listed() &&
+           (deleted.note->is_moving ? run_of_deletion(other) : other.note->since) > run_of_deletion(deleted);
+  });
+}
+
+Entries joined(Entries entries, const Entries& more) {
+  entries.insert(entries.end(), more.begin(), more.end());
+  return entries;
+}
+
 class FileListing {
  public:
   FileListing(Situation& now, const File& file)
@@ -47,12 +67,12 @@ class FileListing {
     std::optional<Doubt> doubt;
     for (const Page& page : file_.pages) {
       try {
-        if (now_.file_with({name_, page.id}) == &file_) {
+        if (now_.file_with({name_, page.id}) == &file_ && now_.run.is_for(page.id)) {
           list(page);
         }
       } catch (const Doubt& of_page) {
         doubt = doubt.value_or(of_page);
-        if (doubt->kind == of_page.kind) {
+        if (doubt->kind == of_page.kind && doubt->choices == of_page.choices) {
           doubt->pages.push_back(page.id);
         }
       }
@@ -66,6 +86,12 @@ class FileListing {
 
  private:
   bool is_ours(const Entry& entry) const { return Situation::is_ours(entry, file_); }
+  Entries with_this_name(const Entries& entries) const {
+    return those(entries, [&](const Entry& entry) { return entry.key.name == name_; });
+  }
+  Entries like(const Page& page, const Entries& entries) const {
+    return those(entries, [&](const Entry& entry) { return now_.is_like(file_, page, entry); });
+  }
   bool is_held(const Entry& entry) const { return now_.is_held(entry.key.image); }
 
   void require_name_of_one_work() const {
@@ -114,16 +140,46 @@ class FileListing {
       return;
     }
     const bool is_settled = own.live && is_ours(own);
-    const Listing listing = listing_for(page, entries, is_settled ? moving(sources) : sources);
+    const Entries deleted = own.live || !sources.empty() ? Entries() : deleted_listings_of(page, entries);
+    const Listing listing = listing_for(page, entries, is_settled ? moving(sources) : sources, deleted);
     if (!own.live) {
       require_same_document(listing, sources);
     }
     if (!is_settled) {
       begin_moves(sources, listing);
     }
+    mark_as_moving(those(deleted, [&](const Entry& entry) { return &entry != &own; }));
+    if (own.live && own.live->state == Listing::State::saved) {
+      erase_taken_texts(page, entries);
+    }
     note(key, note_for(page, own, listing.is_withdrawn));
     if (own.live != listing || file_.must_be_sent) {
-      writes_.push_back({.kind = Write::Kind::put, .file = now_.place_of(file_), .key = key, .listing = listing});
+      writes_.push_back({.kind = Write::Kind::put,
+                         .file = now_.place_of(file_),
+                         .key = key,
+                         .listing = listing,
+                         .continues = own.live ? std::set<Key>() : continued_by(page, sources),
+                         .kept_texts = deleted.empty() ? std::nullopt : std::optional(texts_of(deleted).back())});
+    }
+  }
+
+  std::set<Key> continued_by(const Page& page, const Entries& sources) const {
+    const Entries scans = sources.empty() ? like(page, joined(earlier_, now_.shared_earlier_images(file_))) : Entries();
+    std::set<Key> keys;
+    // The pages of a document may all look alike.
+    for (const Entry* entry : scans.size() > 1 && file_.pages.size() > 1 ? sources : joined(sources, scans)) {
+      keys.insert(entry->key);
+    }
+    return keys;
+  }
+
+  // Or else a text that the user clears or removes later could come back from there.
+  void erase_taken_texts(const Page& page, const Entries& entries) {
+    for (const Entry* taken : like(page, moving(those(joined(entries, now_.holdings.named(name_)), awaits_return)))) {
+      Note moved = *taken->note;
+      moved.is_gone = false;
+      moved.texts_when_gone = {};
+      note(taken->key, moved);
     }
   }
 
@@ -131,7 +187,8 @@ class FileListing {
   void note_removal(const Page& page, const Entries& entries) {
     for (const Entry* removed : those(entries, &Entry::is_removed)) {
       const Key key{name_, removed->key.image};
-      const bool is_noted = any(now_.holdings.of(key.image), [](const Entry& one) { return one.note.has_value(); });
+      const bool is_noted =
+          any(now_.holdings.of(key.image), [](const Entry& one) { return one.note && one.note->pages > 0; });
       if (removed->key == key ? !is_ours(*removed) : !is_noted) {
         Note ours = note_for(page, *removed, removed->note && removed->note->is_withdrawn);
         ours.features_version -= key.image == page.id ? 0 : 1;
@@ -148,16 +205,24 @@ class FileListing {
   bool stays_out(const Page& page, const Entries& entries, const Entries& sources) {
     const Entries removed = those(entries, &Entry::is_removed);
     const auto has_this_name = [&](const Entry& entry) { return entry.key.name == name_ && entry.was_listed(); };
-    if (!sources.empty()) {
+    const bool is_listed = any(entries, &Entry::is_live);
+    const Entries deleted = is_listed ? Entries() : deleted_last(page, entries);
+    if (!with_this_name(is_listed ? those(entries, awaits_return) : deleted).empty()) {
+      return false;
+    }
+    if (const Entries origins = joined(sources, deleted); !origins.empty()) {
       const auto has_no_file = [&](const Entry& entry) {
         return is_ours(entry) && now_.file_with(entry.key) == nullptr;
       };
-      if (any(removed, has_this_name) || any(removed, has_no_file)) {
-        throw Doubt{.kind = Kind::removed_twin, .other = sources.front()->key};
+      if (sources.empty() && any(removed, has_this_name)) {
+        return true;
+      }
+      if (any(removed, has_this_name) || any(removed, has_no_file) || (sources.empty() && !removed.empty())) {
+        throw Doubt{.kind = Kind::removed_twin, .other = origins.front()->key};
       }
       return false;
     }
-    if (any(entries, &Entry::is_live)) {
+    if (is_listed) {
       if (!removed.empty() && !any(removed, [&](const Entry& one) { return is_ours(one) || has_this_name(one); })) {
         throw Doubt{.kind = Kind::removed_elsewhere};
       }
@@ -165,13 +230,26 @@ class FileListing {
     }
     const bool is_all_removed =
         file_.former_id_of_all && kept_.empty() && now_.holdings.at({name_, *file_.former_id_of_all}).is_removed();
-    const auto was_replaced_here = [&](const Entry& entry) { return has_this_name(entry) && !was_deleted(entry); };
+    const auto was_replaced_here = [&](const Entry& entry) {
+      return has_this_name(entry) && !was_deleted(entry) && moving({&entry}).empty();
+    };
     return !removed.empty() || any(entries, was_replaced_here) || is_all_removed || is_rescan_of_removed(page);
+  }
+
+  // Those that --delete has ended, unless the user has removed a lookalike of the page that came after them.
+  Entries deleted_last(const Page& page, const Entries& entries) {
+    return those(entries, [&](const Entry& entry) {
+      return awaits_return(entry) && !any(now_.lookalikes(file_, page), [&](const Entry& other) {
+               return other.is_removed() && other.note && other.note->since >= run_of_deletion(entry);
+             });
+    });
   }
 
   // A rescan has two signs, its name and its look.
   bool is_rescan_of_removed(const Page& page) {
-    const bool continues = any(earlier_, [&](const Entry& entry) { return now_.is_like(file_, page, entry); });
+    const Entries own =
+        those(now_.holdings.named(name_), [&](const Entry& one) { return may_be_earlier_image(one, file_); });
+    const bool continues = !like(page, joined(earlier_, deleted_last(page, own))).empty();
     if (continues && file_.pages.size() == 1) {
       return false;
     }
@@ -234,45 +312,62 @@ class FileListing {
     return pages;
   }
 
-  // What --delete has ended, and whose texts the page gets back. A look alone only raises a doubt.
+  // What --delete has ended of the page and its earlier scans, whose texts it gets. A look alone only raises a doubt.
   Entries deleted_listings_of(const Page& page, const Entries& entries) {
-    const auto has_kept_texts = [&](const Entry& entry) {
-      const auto is_kept = [&](size_t text) { return !last_texts(entry)[text].empty(); };
-      return was_deleted(entry) && !entry.is_removed() && std::ranges::any_of(left_out(file_), is_kept);
-    };
-    const auto has_this_name = [&](const Entry& entry) { return entry.key.name == name_; };
-    Entries same = those(entries, has_kept_texts);
-    if (any(entries, &Entry::is_live) || any(those(entries, was_deleted), has_this_name)) {
-      return those(same, has_this_name);
+    Entries same = those(entries, [&](const Entry& entry) {
+      return awaits_return(entry) &&
+             ((entry.key.name == name_ && !entry.note->is_moving) || !is_outdated(entry, entries));
+    });
+    const bool is_listed = any(entries, &Entry::is_live);
+    if (is_listed || !with_this_name(same).empty()) {
+      same = with_this_name(same);
     }
-    if (!same.empty() || any(earlier_, [&](const Entry& entry) { return now_.is_like(file_, page, entry); })) {
+    if (is_listed || !like(page, earlier_).empty()) {
       return same;
     }
     const Entries alike = those(now_.lookalikes(file_, page), [&](const Entry& entry) {
-      return has_kept_texts(entry) && !is_held(entry) && !any(now_.holdings.of(entry.key.image), &Entry::is_live) &&
-             (has_this_name(entry) || !any(now_.holdings.named(entry.key.name), &Entry::is_live));
+      return awaits_return(entry) && !is_held(entry) && !any(now_.holdings.of(entry.key.image), &Entry::is_live) &&
+             !is_outdated(entry, joined(entries, now_.holdings.of(entry.key.image))) &&
+             !is_outdated(entry, like(page, joined(now_.holdings.named(entry.key.name), now_.holdings.named(name_))));
     });
-    const Entries named =
-        those(alike, [&](const Entry& one) { return has_this_name(one) && may_be_earlier_image(one, file_); });
-    if (named.empty() && !alike.empty() && !now_.run.force) {
-      throw Doubt{.kind = Kind::like_deleted, .other = alike.front()->key, .choices = texts_of(alike)};
+    const Entries scans = those(alike, [&](const Entry& scan) {
+      return (scan.key.name == name_ && (may_be_earlier_image(scan, file_) ||
+                                         std::ranges::count(scan.note->claims, file_.place, &Claim::place) > 0)) ||
+             any(same, [&](const Entry& own) {
+               return own.key.name == scan.key.name && own.note->place == scan.note->place;
+             });
+    });
+    const Entries owed = those(alike, [&](const Entry& entry) {
+      return std::ranges::any_of(left_out(file_), [&](size_t text) { return !last_texts(entry)[text].empty(); });
+    });
+    if (same.empty() && scans.empty() && !owed.empty() && !now_.run.force) {
+      throw Doubt{.kind = Kind::like_deleted, .other = owed.front()->key, .choices = texts_of(owed)};
     }
-    return named;
+    return joined(same, scans);
   }
 
-  Listing listing_for(const Page& page, const Entries& entries, const Entries& sources) {
+  Listing listing_for(const Page& page, const Entries& entries, const Entries& sources, const Entries& deleted) {
+    const auto is_page = [&](const Entry& entry) { return page.is(entry.key.image); };
     const Entries copies = those(entries, &Entry::is_live);
-    const Entries donors = donors_of(page, copies, sources);
-    const Entries deleted = donors.empty() ? deleted_listings_of(page, entries) : Entries();
-    const Entries models = !donors.empty()    ? donors
-                           : !deleted.empty() ? deleted
-                           : copies.empty()   ? pages_joined_by(page)
-                                              : of_this_document(copies);
+    const Entries donors = joined(donors_of(page, copies, sources), those(deleted, is_page));
+    const Entries scans = joined(those(deleted, std::not_fn(is_page)), like(page, now_.shared_earlier_images(file_)));
+    const Entries models = !donors.empty()   ? donors
+                           : !copies.empty() ? of_this_document(copies)
+                           : scans.empty()   ? pages_joined_by(page)
+                                             : Entries();
     Listing listing{.name = file_.name};
     for (size_t text = 0; text < listing.texts.size(); ++text) {
-      const std::optional<std::string> chosen = file_.given[text] ? file_.given[text] : shared_text(models, text);
-      if (!chosen && !(donors.empty() && deleted.empty())) {
+      std::optional<std::string> chosen = file_.given[text] ? file_.given[text] : shared_text(models, text);
+      if (!chosen && !donors.empty()) {
         throw Doubt{.kind = Kind::two_sets_of_texts, .choices = texts_of(models)};
+      }
+      // As in a replacement, earlier scans give only what the page lacks.
+      const Entries givers = those(scans, [&](const Entry& scan) { return !last_texts(scan)[text].empty(); });
+      if (!file_.given[text] && chosen.value_or("").empty() && !givers.empty()) {
+        chosen = shared_text(givers, text);
+        if (!chosen) {
+          throw Doubt{.kind = Kind::two_sets_of_texts, .choices = texts_of(givers)};
+        }
       }
       listing.texts[text] = chosen.value_or("");
     }
@@ -286,7 +381,7 @@ class FileListing {
 
   // For a picture that is listed nowhere.
   bool continues_withdrawn_image(const Page& page) {
-    const Entries scans = those(earlier_, [&](const Entry& entry) { return now_.is_like(file_, page, entry); });
+    const Entries scans = like(page, earlier_);
     const auto has_taken_it_along = [&](const Entry& old) {
       return std::ranges::any_of(now_.holders_of(old.key.image), [&](const File* holder) {
         const Entry& home = now_.holdings.at({now_.name_of(*holder), old.key.image});
@@ -327,20 +422,25 @@ class FileListing {
     if (left.empty() && (!now_.run.is_alone || texts_of(sources).size() == 1)) {
       left = sources;
     }
-    for (const Entry* source : left) {
-      if (source->key.name != name_) {
-        Note moving = *source->note;
-        moving.is_moving = true;
-        note(source->key, moving);
-      }
+    mark_as_moving(those(left, [&](const Entry& source) { return source.key.name != name_; }));
+  }
+
+  void mark_as_moving(const Entries& entries) {
+    for (const Entry* entry : entries) {
+      Note moving = *entry->note;
+      moving.is_moving = true;
+      note(entry->key, moving);
     }
   }
 
   // Several folders of one command may have the page under this name.
   std::vector<Claim> claims_for(const Page& page, const Entry& own) const {
-    std::vector<Claim> claims = own.note && !now_.run.takes_over ? own.note->claims : std::vector<Claim>();
+    const bool starts_afresh = !own.note || now_.run.takes_over || own.ending == Ending::replaced;
+    std::vector<Claim> claims = starts_afresh ? std::vector<Claim>() : own.note->claims;
+    bool has_further = std::erase(claims, kFurtherClaims) > 0;
+    size_t holders = 0;
     for (const File* file : now_.holders_of(page.id)) {
-      if (now_.name_of(*file) != name_) {
+      if (now_.name_of(*file) != name_ || ++holders > kMostClaims) {
         continue;
       }
       const Claim fresh{file->collection, file->manifest, file->place};
@@ -357,7 +457,11 @@ class FileListing {
         claims.insert(claims.begin(), fresh);
       }
     }
+    has_further |= std::max(holders, claims.size()) > kMostClaims;
     claims.resize(std::min(claims.size(), kMostClaims));
+    if (has_further) {
+      claims.push_back(kFurtherClaims);
+    }
     return claims;
   }
 
@@ -369,9 +473,13 @@ class FileListing {
             .pages = static_cast<uint32_t>(file_.pages.size()),
             .features_version = vision::kFeaturesVersion,
             .is_withdrawn = is_withdrawn,
+            // What its ending means must last until the listing is back.
+            .is_moving = !own.live && own.note && own.note->is_moving,
             .is_gone = was_deleted(own),
-            .texts_when_gone = was_deleted(own) && !own.is_removed() ? last_texts(own) : Texts(),
-            .claims = claims_for(page, own)};
+            .texts_when_gone = awaits_return(own) ? last_texts(own) : Texts(),
+            .claims = claims_for(page, own),
+            .gone_since = was_deleted(own) ? own.note->gone_since : 0,
+            .subfolders = file_.subfolders};
   }
 
   void note(Key key, const Note& note) {

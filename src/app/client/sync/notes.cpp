@@ -39,7 +39,9 @@ std::optional<Note> note_in(const Json& item) {
             .features_version = encoded.features_version(),
             .is_withdrawn = encoded.withdrawn(),
             .is_moving = encoded.moving(),
-            .is_gone = encoded.gone()};
+            .is_gone = encoded.gone(),
+            .gone_since = encoded.gone_since(),
+            .subfolders = {encoded.subfolders().begin(), encoded.subfolders().end()}};
   if (std::cmp_equal(encoded.texts_size(), note.texts_when_gone.size())) {
     std::ranges::copy(encoded.texts(), note.texts_when_gone.begin());
   }
@@ -47,6 +49,7 @@ std::optional<Note> note_in(const Json& item) {
     note.claims.push_back(
         {Collection{claim.collection()}, Place{claim.manifest()}, Place{claim.place()}, claim.lapsed()});
   }
+  note.pass_to_claimant();
   return note;
 }
 
@@ -67,12 +70,19 @@ void for_each_note(PeerClient& peer, const std::string& kind, const std::functio
   } while (!after.empty());
 }
 
+std::string key_of_loss(Collection collection) { return "loss of " + search::to_hex(bytes_of(collection)); }
+
+uint64_t read_number(PeerClient& peer, const std::string& key) {
+  const Json notes = read_page(peer, kRunKind, {"key", key}).at("notes");
+  return notes.empty() ? 0 : ByteReader(value_of(notes.front())).read<uint64_t>();
+}
+
 }  // namespace
 
-void read_notes(PeerClient& peer, Holdings& into) {
+void read_notes(PeerClient& peer, const std::function<void(Key, const Note&)>& take) {
   for_each_note(peer, kListingKind, [&](Key key, const Json& item) {
     if (const std::optional<Note> note = note_in(item)) {
-      into.note(key, *note);
+      take(key, *note);
     }
   });
 }
@@ -83,9 +93,10 @@ std::vector<Key> read_index(PeerClient& peer, Collection collection) {
   return keys;
 }
 
-uint64_t read_run_number(PeerClient& peer) {
-  const Json notes = read_page(peer, kRunKind, {"key", std::string(kRunKey)}).at("notes");
-  return notes.empty() ? 0 : ByteReader(value_of(notes.front())).read<uint64_t>();
+uint64_t read_run_number(PeerClient& peer) { return read_number(peer, kRunKey); }
+
+uint64_t read_run_of_loss(PeerClient& peer, Collection collection) {
+  return read_number(peer, key_of_loss(collection));
 }
 
 std::optional<Note> read_note(PeerClient& peer, Key key) {
@@ -117,6 +128,8 @@ void NoteBatch::add(Key key, const Note& note) {
   encoded.set_withdrawn(note.is_withdrawn);
   encoded.set_moving(note.is_moving);
   encoded.set_gone(note.is_gone);
+  encoded.set_gone_since(note.gone_since);
+  encoded.mutable_subfolders()->Assign(note.subfolders.begin(), note.subfolders.end());
   if (note.texts_when_gone != Texts()) {
     encoded.mutable_texts()->Assign(note.texts_when_gone.begin(), note.texts_when_gone.end());
   }
@@ -133,6 +146,10 @@ void NoteBatch::add(Key key, const Note& note) {
 void NoteBatch::add(Key key, Collection index) { notes_.push_back(item_of(kind_of_index(index), text_of(key), "1")); }
 
 void NoteBatch::add_run_number(uint64_t number) { notes_.push_back(item_of(kRunKind, kRunKey, bytes_of(number))); }
+
+void NoteBatch::add_run_of_loss(Collection collection, uint64_t number) {
+  notes_.push_back(item_of(kRunKind, key_of_loss(collection), number == 0 ? "" : bytes_of(number)));
+}
 
 void NoteBatch::add(ImageId image, const Look& look) {
   wire::Look encoded;

@@ -9,14 +9,18 @@ namespace mosaic::app::client::sync {
 
 // Its index has the notes of removed pictures, which no catalogue need lead to.
 inline constexpr Collection kKeptOut{};
+// Stands for the names that an image never had, when it is removed under all.
+inline constexpr NameTag kEveryName{};
 
-void read_notes(PeerClient& peer, Holdings& into);
+void read_notes(PeerClient& peer, const std::function<void(Key, const Note&)>& take);
 // The keys of all notes that the collection has ever had.
 std::vector<Key> read_index(PeerClient& peer, Collection collection);
 std::optional<Note> read_note(PeerClient& peer, Key key);
 void save_note(PeerClient& peer, Key key, const Note& note);
 // The highest that a note may have as its `since`.
 uint64_t read_run_number(PeerClient& peer);
+// The run since which over half of the collection's files have been missing, or zero.
+uint64_t read_run_of_loss(PeerClient& peer, Collection collection);
 std::optional<Look> read_look(PeerClient& peer, ImageId image);
 
 class NoteBatch {
@@ -25,6 +29,7 @@ class NoteBatch {
   void add(Key key, Collection index);
   void add(ImageId image, const Look& look);
   void add_run_number(uint64_t number);
+  void add_run_of_loss(Collection collection, uint64_t number);
   // Leaves the batch empty. If it throws, any of them may have been saved.
   void save(PeerClient& peer);
 

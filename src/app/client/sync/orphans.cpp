@@ -30,14 +30,17 @@ void refuse(const std::string& reason) {
   throw CommandError("bad_request", printable("--delete has removed nothing: " + reason));
 }
 
-void require_ordinary_loss(const Selection::WholeFolder& folder, size_t orphans, size_t listings, bool is_forced) {
-  if (!folder.unreadable_part.empty() && (listings > 0 || !folder.is_of_urls)) {
-    refuse(fmt::format("not all of {} can be read", folder.unreadable_part.string()));
-  }
-  if (2 * orphans > listings && !is_forced) {
-    refuse(fmt::format("{} of the {} from {} would go. If that is right, add --force", orphans,
-                       counted(listings, "listing"), folder.path.string()));
-  }
+struct Loss {
+  size_t lost = 0;
+  size_t kept = 0;
+
+  bool is_great() const { return lost > kept; }
+};
+
+void save_run_of_loss(PeerClient& peer, Survey& survey, Collection collection, uint64_t number) {
+  NoteBatch notes;
+  notes.add_run_of_loss(collection, number);
+  survey.save(peer, notes);
 }
 
 // A picture without features fails at every sync, and can never have been listed.
@@ -48,21 +51,6 @@ void require_all_files_known(const Selection& selection, const Holdings& holding
     if (file.pages.empty() && !file.is_blank && !selection.inputs[position].optional && !has_listing) {
       refuse(fmt::format("{} cannot be read, and may be a missing picture under a new name. If it is not, add --force",
                          selection.inputs[position].path.string()));
-    }
-  }
-}
-
-// A disk that is not mounted leaves a folder with hidden files at most, and links to folders are not followed.
-void require_subfolders_read(const std::filesystem::path& folder, const std::filesystem::path& file) {
-  namespace fs = std::filesystem;
-  const auto is_hidden = [](const fs::path& entry) { return entry.filename().native().starts_with('.'); };
-  fs::path part = folder;
-  for (const fs::path& name : file.lexically_relative(fs::absolute(folder).lexically_normal()).parent_path()) {
-    part /= name;
-    if (fs::is_symlink(part) ||
-        (fs::is_directory(part) && std::ranges::all_of(fs::directory_iterator(part), is_hidden))) {
-      refuse(fmt::format("{} is empty or a link, so its disk may only be away. If its files are gone, add --force",
-                         part.string()));
     }
   }
 }
@@ -78,15 +66,18 @@ struct Orphan {
 
 // False if someone else has changed it. The note comes first, and has all that a file needs when it returns.
 bool end(PeerClient& peer, Survey& survey, const Entry& orphan, Note note) {
-  survey.read_record_again(peer, orphan.key.image);
   const Entry now = survey.at(orphan.key);
   if (!now.live || now.live->texts != orphan.live->texts) {
     return !now.live;
   }
   note.is_gone = true;
+  note.gone_since = survey.run_number();
+  note.is_moving = false;
   note.is_withdrawn = now.live->is_withdrawn;
   note.texts_when_gone = now.live->texts;
-  save_note(peer, orphan.key, note);
+  NoteBatch notes;
+  notes.add(orphan.key, note);
+  survey.save(peer, notes);
   if (save_unless_overtaken(peer, request_to_end(now, survey))) {
     return true;
   }
@@ -97,18 +88,26 @@ bool end(PeerClient& peer, Survey& survey, const Entry& orphan, Note note) {
 
 class Orphans {
  public:
-  Orphans(const Selection& selection, const Plan& plan, Survey& survey, Likeness& likeness,
-          const PublishOptions& options, Workers& workers)
-      : selection_(selection), survey_(survey), likeness_(likeness), options_(options), workers_(workers) {
-    const std::set<ImageId> disputed = disputed_images(selection, plan);
-    for (const auto& [key, entry] : holdings_.all()) {
-      if (entry.live && entry.note) {
-        review(entry, disputed.contains(key.image));
-      }
+  Orphans(Selection& selection, const Plan& plan, Survey& survey, Likeness& likeness, const PublishOptions& options,
+          Workers& workers)
+      : selection_(selection), plan_(plan), survey_(survey), likeness_(likeness), options_(options), workers_(workers) {
+    for (size_t position = 0; position < selection.files.size(); ++position) {
+      files_named_[selection.files[position].name].push_back(position);
     }
   }
 
   void settle(Batch& batch) {
+    find();
+    if (!orphans_.empty()) {
+      look_again();
+      find();
+    }
+    for (Orphan& orphan : orphans_) {
+      if (orphan.doubt.is_null()) {
+        orphan.doubt = doubt_about_texts(*orphan.entry);
+        awaited_rescans_ += orphan.doubt.is_null() ? 0 : 1;
+      }
+    }
     for (const Orphan& orphan : orphans_) {
       Json& listing = batch.summary()["gone"].emplace_back(describe_entry(*orphan.entry));
       listing["removed"] = false;
@@ -119,97 +118,210 @@ class Orphans {
       }
     }
     if (options_.deletes) {
-      require_sound_folders();
+      require_whole_sources();
+    }
+    // Without the token, no note has been read.
+    if (options_.deletes || !options_.dry_run) {
+      judge_losses();
+    }
+    if (options_.deletes) {
+      require_no_hiding_place();
       remove(batch);
     }
   }
 
  private:
-  void review(const Entry& entry, bool is_disputed) {
+  // Whether a file of its name has its picture, may have it, or has followed it and leaves it to --replace.
+  bool has_file(const Entry& entry) {
+    return std::ranges::any_of(files_named_[entry.live->name], [&](size_t position) {
+      const File& file = selection_.files[position];
+      const bool is_unsettled = file.pages.empty() || file.has_failed || plan_.doubts.contains(position);
+      const auto is_its_claim = [&](const Claim& claim) {
+        return claim.collection == file.collection && (is_unsettled || claim.place == file.place);
+      };
+      const auto follows_it = [&](const Page& page) {
+        return holdings_.at({entry.key.name, page.id}).live || likeness_.compare(page.id, entry.key.image).is_alike;
+      };
+      return std::ranges::any_of(file.pages, [&](const Page& page) { return page.is(entry.key.image); }) ||
+             (std::ranges::any_of(entry.note->claims, is_its_claim) &&
+              (is_unsettled || std::ranges::any_of(file.pages, follows_it)));
+    });
+  }
+
+  bool was_ours(const Entry& entry) const {
+    return std::ranges::any_of(entry.note->claims, [&](const Claim& claim) {
+      return selection_.speaks_for(claim) || selection_.has_lost_file_of(claim);
+    });
+  }
+
+  void find() {
+    orphans_.clear();
+    kept_.clear();
+    lost_.clear();
+    std::set<Place> related_manifests;
+    for (const auto& [key, entry] : holdings_.all()) {
+      if (entry.live && entry.note && review(entry)) {
+        std::ranges::transform(entry.note->claims, std::inserter(related_manifests, related_manifests.end()),
+                               &Claim::manifest);
+      }
+    }
+    // Another manifest's listings are named only if it shares some with this one, which may be its new name.
+    std::erase_if(orphans_, [&](const Orphan& orphan) {
+      return !was_ours(*orphan.entry) && std::ranges::none_of(orphan.claims, [&](const Claim& claim) {
+        return related_manifests.contains(claim.manifest);
+      });
+    });
+  }
+
+  // Returns whether one of the command's folders still has it.
+  bool review(const Entry& entry) {
     const std::vector<Claim>& before = entry.note->claims;
     const auto ours = std::ranges::find_if(
         before, [&](const Claim& claim) { return selection_.whole_folders().contains(claim.collection); });
     if (ours == before.end()) {
-      return;
+      return false;
     }
     Orphan orphan{&entry, ours->collection, selection_.review_claims(entry), nullptr};
     const auto holds_here = [&](const Claim& claim) { return !claim.has_lapsed && selection_.speaks_for(claim); };
-    if (is_disputed || selection_.has_file_named(entry.live->name) || std::ranges::any_of(orphan.claims, holds_here)) {
-      // Another disk in the folder's place brings new pictures, which must not outvote the old.
-      kept_[ours->collection] += survey_.was_in_catalogue(entry.key) ? 1 : 0;
-      return;
+    if (disputed_.contains(entry.key.image) || has_file(entry) || std::ranges::any_of(orphan.claims, holds_here)) {
+      kept_[ours->collection].push_back(&entry);
+      return true;
     }
     const bool is_unclaimed = std::ranges::all_of(orphan.claims, &Claim::has_lapsed);
     lost_[ours->collection] += is_unclaimed || orphan.claims != before ? 1 : 0;
-    orphan.doubt = is_unclaimed ? doubt_about_rescan(entry) : explain_other_claim(entry, workers_.options());
-    awaited_rescans_ += is_unclaimed && !orphan.doubt.is_null() ? 1 : 0;
+    orphan.doubt = is_unclaimed ? Json() : explain_other_claim(entry, was_ours(entry), workers_.options());
     orphans_.push_back(std::move(orphan));
+    return false;
   }
 
-  bool lacks_texts_of(const Entry& old, const File& file, ImageId page) const {
-    const Entry& heir = holdings_.at({tag_of(file.name), page});
-    const auto lacks = [&](size_t text) { return heir.live->texts[text].empty() && !old.live->texts[text].empty(); };
-    return heir.live && heir.note && heir.note->since > old.note->since && std::ranges::any_of(left_out(file), lacks);
+  // The files may have been listed hours ago. Versions are read before the disk, so a file that returns and is
+  // published shows in one of the two.
+  void look_again() {
+    workers_.for_each(options_.deletes ? orphans_.size() : 0, [&](BatchWorker& worker, size_t n) {
+      survey_.read_record_again(worker.peer, orphans_[n].entry->key.image);
+    });
+    std::map<Collection, Entries> missing;
+    for (const Orphan& orphan : orphans_) {
+      missing[orphan.collection].push_back(orphan.entry);
+    }
+    for (const auto& [collection, entries] : missing) {
+      if (!selection_.whole_folders().at(collection).is_of_urls) {
+        blind_spot_ = std::max(blind_spot_, selection_.look_for(entries, collection));
+      }
+    }
   }
 
-  // A later file with its look may be its rescan under a new name.
-  Json doubt_about_rescan(const Entry& old) {
+  // What the page would have if it took the texts that are lost with `old`. Nothing if it has them.
+  std::optional<Texts> inheritance_of(const Entry& old, const File& file, ImageId page) const {
+    const std::optional<Listing>& heir = holdings_.at({tag_of(file.name), page}).live;
+    if (!heir) {
+      return std::nullopt;
+    }
+    // A page that documents share has the texts of each.
+    const bool is_copy = page == old.key.image && (old.note->is_moving || old.note->pages == 1);
+    Texts texts = heir->texts;
+    for (const size_t text : left_out(file)) {
+      if (!old.live->texts[text].empty() && (is_copy || texts[text].empty())) {
+        texts[text] = old.live->texts[text];
+      }
+    }
+    return texts == heir->texts ? std::nullopt : std::optional(texts);
+  }
+
+  // A file with its look may be its copy or its rescan under a new name.
+  Json doubt_about_texts(const Entry& old) {
     if (old.live->texts == Texts()) {
       return nullptr;
     }
     if (!find_lookalikes_) {
       index_pages_without_texts();
     }
-    for (const ImageId image : find_lookalikes_(old.key.image)) {
-      for (const size_t position : holders_.at(image)) {
-        if (const File& file = selection_.files[position]; image != old.key.image && lacks_texts_of(old, file, image)) {
-          Texts texts = holdings_.at({tag_of(file.name), image}).live->texts;
-          std::ranges::transform(
-              texts, old.live->texts, texts.begin(),
-              [](const std::string& own, const std::string& had) { return own.empty() ? had : own; });
-          return explain_possible_rescan(old, texts, selection_, position, options_, workers_.options());
+    std::vector<ImageId> images = find_lookalikes_(old.key.image);
+    images.insert(images.begin(), old.key.image);
+    Json doubt;
+    for (const ImageId image : images) {
+      for (const size_t position : holders_[image]) {
+        const File& file = selection_.files[position];
+        const std::optional<Texts> texts = inheritance_of(old, file, image);
+        if (!texts && image == old.key.image && holdings_.at({tag_of(file.name), image}).live) {
+          return nullptr;
+        }
+        if (texts && doubt.is_null()) {
+          doubt = explain_possible_rescan(old, image, *texts, selection_, position, options_, workers_.options());
         }
       }
     }
-    return nullptr;
+    return doubt;
   }
 
-  // Each costs a request for its look, so it takes only those that lack a kind of text which an earlier orphan has.
+  // Each costs a request for its look, so it takes only those that lack a kind of text which an orphan has.
   void index_pages_without_texts() {
-    Entry all{.live = Listing(), .note = Note{.since = UINT64_MAX}};
-    for (const auto& [key, entry] : holdings_.all()) {
-      const auto is_ours = [&](const Claim& claim) { return selection_.whole_folders().contains(claim.collection); };
-      if (entry.live && entry.note && !selection_.has_file_named(entry.live->name) &&
-          std::ranges::any_of(entry.note->claims, is_ours)) {
-        std::ranges::transform(all.live->texts, entry.live->texts, all.live->texts.begin(), std::ranges::max);
-        all.note->since = std::min(all.note->since, entry.note->since);
-      }
+    Entry all{.live = Listing(), .note = Note()};
+    for (const Orphan& orphan : orphans_) {
+      std::ranges::transform(all.live->texts, orphan.entry->live->texts, all.live->texts.begin(), std::ranges::max);
     }
     std::vector<ImageId> images;
     for (size_t position = 0; position < selection_.files.size(); ++position) {
       for (const Page& page : selection_.files[position].pages) {
-        if (lacks_texts_of(all, selection_.files[position], page.id)) {
+        holders_[page.id].push_back(position);
+        if (inheritance_of(all, selection_.files[position], page.id)) {
           images.push_back(page.id);
-          holders_[page.id].push_back(position);
         }
       }
     }
     find_lookalikes_ = likeness_.finder_among(images);
   }
 
-  void require_sound_folders() {
+  void require_whole_sources() {
     for (const auto& [collection, folder] : selection_.whole_folders()) {
-      require_ordinary_loss(folder, lost_[collection], lost_[collection] + kept_[collection],
-                            options_.deletes_despite_doubts);
+      if (!folder.unreadable_part.empty() && (lost_[collection] + kept_[collection].size() > 0 || !folder.is_of_urls)) {
+        refuse(fmt::format("not all of {} can be read", folder.unreadable_part.string()));
+      }
     }
+    if (!orphans_.empty() && selection_.has_manifest_changed()) {
+      refuse("the manifest has changed since it was read; give the command again");
+    }
+  }
+
+  // Another disk in the folder's place brings new pictures, which must not outvote the old, in this run or a later one.
+  size_t count_kept(Collection collection, uint64_t run_of_loss) {
+    const auto is_older = [&](const Entry& entry) { return entry.note && entry.note->since < run_of_loss; };
+    return std::ranges::count_if(kept_[collection], [&](const Entry* entry) {
+      return survey_.was_in_catalogue(entry->key) &&
+             (run_of_loss == 0 || any(holdings_.of(entry->key.image), is_older) ||
+              any(holdings_.named(entry->key.name), is_older));
+    });
+  }
+
+  void judge_losses() {
+    PeerClient peer(workers_.options());
+    std::string refusal;
+    for (const auto& [collection, folder] : selection_.whole_folders()) {
+      const uint64_t noted = read_run_of_loss(peer, collection);
+      const Loss loss{.lost = lost_[collection], .kept = count_kept(collection, noted)};
+      const bool is_in_doubt = loss.is_great() && !options_.deletes_despite_doubts;
+      if (is_in_doubt != (noted != 0) && !options_.dry_run) {
+        save_run_of_loss(peer, survey_, collection, is_in_doubt ? survey_.run_number() : 0);
+      }
+      if (is_in_doubt && options_.deletes) {
+        refusal = fmt::format("{} of the {} from {} would go. If that is right, add --force", loss.lost,
+                              counted(loss.lost + loss.kept, "listing"), folder.path.string());
+      }
+    }
+    if (!refusal.empty()) {
+      refuse(refusal);
+    }
+  }
+
+  void require_no_hiding_place() const {
     const auto may_go = [](const Orphan& orphan) { return orphan.doubt.is_null(); };
     if (options_.deletes_despite_doubts || std::ranges::none_of(orphans_, may_go)) {
       return;
     }
     require_all_files_known(selection_, holdings_);
-    for (const Orphan& orphan : orphans_) {
-      const std::filesystem::path& folder = selection_.whole_folders().at(orphan.collection).path;
-      require_subfolders_read(folder, selection_.path_of(orphan.entry->live->name, folder));
+    if (!blind_spot_.empty()) {
+      refuse(fmt::format("{} is empty or a link, so its disk may only be away. If its files are gone, add --force",
+                         as_utf8(blind_spot_.string())));
     }
   }
 
@@ -219,7 +331,7 @@ class Orphans {
     note.claims = orphan.claims;
     // Another folder may have claimed it during this sync.
     if (options_.dry_run || (!orphan.doubt.is_null() && note == orphan.entry->note) ||
-        read_note(peer, orphan.entry->key) != orphan.entry->note) {
+        survey_.current_note(peer, orphan.entry->key) != orphan.entry->note) {
       return false;
     }
     if (orphan.doubt.is_null()) {
@@ -253,19 +365,23 @@ class Orphans {
                                      counted(overtaken, "listing")));
     }
     if (awaited_rescans_ > 0) {
-      throw CommandError("bad_request", fmt::format("--delete keeps {} whose texts a rescan may need",
+      throw CommandError("bad_request", fmt::format("--delete keeps {} whose texts another file may need",
                                                     counted(awaited_rescans_, "listing")));
     }
   }
 
-  const Selection& selection_;
+  Selection& selection_;
+  const Plan& plan_;
   Survey& survey_;
   Likeness& likeness_;
   const PublishOptions& options_;
   Workers& workers_;
   const Holdings holdings_ = survey_.holdings();
+  const std::set<ImageId> disputed_ = disputed_images(selection_, plan_);
+  std::map<std::string, std::vector<size_t>> files_named_;
   std::vector<Orphan> orphans_;
-  std::map<Collection, size_t> kept_;
+  std::filesystem::path blind_spot_;
+  std::map<Collection, Entries> kept_;
   std::map<Collection, size_t> lost_;
   size_t awaited_rescans_ = 0;
   // These two are made when first needed. The second has the files' positions.
@@ -275,7 +391,24 @@ class Orphans {
 
 }  // namespace
 
-void settle_orphans(const Selection& selection, const Plan& plan, Survey& survey, Likeness& likeness,
+void note_great_losses(PeerClient& peer, const Selection& selection, const Holdings& holdings, Survey& survey) {
+  std::map<Collection, Loss> losses;
+  for (const auto& [key, entry] : holdings.all()) {
+    for (const Claim& claim : entry.live&& entry.note ? entry.note->claims : std::vector<Claim>()) {
+      if (selection.speaks_for(claim) && !claim.has_lapsed) {
+        Loss& loss = losses[claim.collection];
+        ++(selection.has_file_named(entry.live->name) ? loss.kept : loss.lost);
+      }
+    }
+  }
+  for (const auto& [collection, loss] : losses) {
+    if (loss.is_great() && read_run_of_loss(peer, collection) == 0) {
+      save_run_of_loss(peer, survey, collection, survey.run_number());
+    }
+  }
+}
+
+void settle_orphans(Selection& selection, const Plan& plan, Survey& survey, Likeness& likeness,
                     const PublishOptions& options, Workers& workers, Batch& batch) {
   Orphans(selection, plan, survey, likeness, options, workers).settle(batch);
 }

@@ -6,8 +6,11 @@
 
 namespace mosaic::app::client::sync {
 
+// Remembers the folders that lack over half of their files, before any newcomer is published that could outvote those.
+void note_great_losses(PeerClient& peer, const Selection& selection, const Holdings& holdings, Survey& survey);
+
 // Throws CommandError if --delete is refused, or leaves some. REQUIRES: the plan has been carried out.
-void settle_orphans(const Selection& selection, const Plan& plan, Survey& survey, Likeness& likeness,
+void settle_orphans(Selection& selection, const Plan& plan, Survey& survey, Likeness& likeness,
                     const PublishOptions& options, Workers& workers, Batch& batch);
 
 }  // namespace mosaic::app::client::sync

@@ -72,7 +72,9 @@ std::string remarks_on(const Json& result) {
 std::vector<Entry> overwritten_by(const Write& write, const File& file, const Survey& survey) {
   std::vector<Entry> entries;
   if (write.kind == Write::Kind::put) {
-    entries.push_back(survey.at(write.key));
+    if (Entry& own = entries.emplace_back(survey.at(write.key)); !own.live && write.kept_texts) {
+      own.live = {.name = file.name, .texts = *write.kept_texts};
+    }
   }
   if (const std::optional<Key> ended = write.ended_key()) {
     entries.push_back(survey.at(*ended));
@@ -109,7 +111,7 @@ Json Outcome::describe(const File& file, const Survey& survey, const PublishOpti
     pages["page_ids"].push_back(page.id.text());
     if (Entry entry = survey.at({tag_of(file.name), page.id}); entry.live) {
       listed.push_back(std::move(entry));
-    } else {
+    } else if (options.only_pages.empty()) {
       pages["skipped_page_ids"].push_back(page.id.text());
     }
   }

@@ -33,6 +33,17 @@ Place place_of(const fs::path& file) {
   return Place{is_url(file.native()) ? hash64(file.native()) : hash_on_this_machine(resolved_file(file))};
 }
 
+uint64_t hash_of_subfolder(const fs::path& below) { return hash64(below.native()); }
+
+std::vector<uint64_t> subfolders_above(fs::path below) {
+  std::vector<uint64_t> hashes;
+  while (below.has_filename()) {
+    below = below.parent_path();
+    hashes.push_back(hash_of_subfolder(below));
+  }
+  return hashes;
+}
+
 Collection collection_of(const fs::path& resolved_folder, std::string_view naming) {
   return Collection{hash64(naming, hash_on_this_machine(resolved_folder))};
 }

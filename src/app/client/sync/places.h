@@ -16,6 +16,10 @@ std::filesystem::path resolved_file(const std::filesystem::path& file);
 std::filesystem::path from_anywhere(const std::filesystem::path& file);
 
 Place place_of(const std::filesystem::path& file);
+// Stands for a subfolder's path below its collection's folder.
+uint64_t hash_of_subfolder(const std::filesystem::path& below);
+// Those of all that a file lies in, and last that of the folder itself.
+std::vector<uint64_t> subfolders_above(std::filesystem::path below);
 // `naming` tells apart the ways in which one folder's files get their names. It is empty if they keep their paths.
 Collection collection_of(const std::filesystem::path& resolved_folder, std::string_view naming);
 

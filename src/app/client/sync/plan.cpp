@@ -121,9 +121,10 @@ class Planner {
   // Each ending is judged after the one before, or two listings could each rely on the other.
   void replace() {
     for (const File& file : now_.files) {
-      if (!goes_on(file)) {
+      if (!goes_on(file) || !now_.run.only_pages.empty()) {
         continue;
       }
+      let_go_of_shared_images(file);
       Entries olds = now_.former_listings(file);
       if (now_.run.replace) {
         std::ranges::copy(now_.earlier_images(file), std::back_inserter(olds));
@@ -131,10 +132,26 @@ class Planner {
       // Those that have a rescan come first, and leave the remaining pages to the others.
       std::ranges::stable_partition(olds, [&](const Entry* old) { return now_.has_page_like(file, *old); });
       for (const Entry* old : olds) {
-        for (Write& write : unless_in_doubt(file, [&] { return supersede(now_, file, *old); })) {
+        std::vector<Write> writes = unless_in_doubt(file, [&] { return supersede(now_, file, *old); });
+        if (!writes.empty() && writes.front().kind == Write::Kind::note) {
+          // The ending must not be merged into a stage before its note's.
+          puts_.erase(writes.back().key);
+        }
+        for (Write& write : writes) {
           add_or_merge(std::move(write));
         }
       }
+    }
+  }
+
+  // The file's pages have their texts by now.
+  void let_go_of_shared_images(const File& file) {
+    for (const Entry* old : now_.shared_earlier_images(file)) {
+      Note note = *old->note;
+      for (Claim& claim : note.claims) {
+        claim.has_lapsed |= claim.collection == file.collection;
+      }
+      add({.kind = Write::Kind::note, .file = now_.place_of(file), .key = old->key, .note = note});
     }
   }
 
@@ -146,7 +163,10 @@ class Planner {
       return;
     }
     write.apply_to(now_.holdings);
-    plan_.stages[put.mapped().first][put.mapped().second] = std::move(write);
+    Write& first = plan_.stages[put.mapped().first][put.mapped().second];
+    write.continues.merge(first.continues);
+    write.kept_texts = first.kept_texts;
+    first = std::move(write);
   }
 
   // Any one listing with a thumbnail serves it, so --no-thumbnails also covers old names and earlier scans.
@@ -172,6 +192,13 @@ class Planner {
     for (const File* file : now_.files_named(entry.key.name)) {
       if (may_be_earlier_image(entry, *file) && now_.has_page_like(*file, entry)) {
         return file;
+      }
+    }
+    for (const Claim& claim : entry.note->claims) {
+      for (const File* file : now_.files_from(claim.place)) {
+        if (now_.has_page_like(*file, entry)) {
+          return file;
+        }
       }
     }
     if (!now_.is_loose(entry)) {

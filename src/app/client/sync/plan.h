@@ -41,6 +41,8 @@ struct File {
   Place place{};
   // Of the one that has its row, or zero.
   Place manifest{};
+  // As in its notes.
+  std::vector<uint64_t> subfolders;
   uint64_t bytes = 0;
   // Another picture in its format would hardly have the same length.
   bool is_compressed = false;
@@ -73,11 +75,14 @@ struct Run {
   // The user says that these belong to the files whose names they have or had. Nothing else tells an earlier scan
   // without a note from another folder's version of the same work.
   std::set<ImageId> earlier_scans;
+  // If there are any, the texts and the "yes" are for these alone, and all other pages stay as they are.
+  std::set<ImageId> only_pages;
   // Above that of every note.
   uint64_t number = 0;
   // Whether a live and noted listing may belong to a file that is there, and was not read.
   std::function<bool(const Entry&)> is_of_unread_file;
 
+  bool is_for(ImageId page) const { return only_pages.empty() || only_pages.contains(page); }
   bool is_vouched_for() const { return is_alone || force; }
   // With --replace, --force may only be meant to say that the file is sound.
   bool restores_thumbnails() const { return force && !replace && !no_thumbnails; }
@@ -97,6 +102,10 @@ struct Write {
   std::optional<ImageId> replaces;
   // Why a listing ends, if one does.
   Cause cause{};
+  // A put is void if the user has removed one of these listings since they were read.
+  std::set<Key> continues;
+  // Those that --delete has kept for the listing that a put brings back.
+  std::optional<Texts> kept_texts;
 
   std::optional<Key> ended_key() const;
   void apply_to(Holdings& holdings) const;

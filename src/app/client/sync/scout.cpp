@@ -79,6 +79,9 @@ bool Scout::explore(BatchWorker& worker, size_t position) {
     file.pages.push_back({.id = page.id});
     survey_.read_record(worker.peer, page.id);
   }
+  if (!std::ranges::all_of(run_.only_pages, [&](ImageId page) { return has_page(file, page); })) {
+    throw Rejected("bad_request", "it lacks a page that --only-page names");
+  }
   if (selection_.is_one_file()) {
     selection_.rejoin_folder([&](NameTag name) {
       survey_.read_name(worker.peer, name);
@@ -121,7 +124,9 @@ bool Scout::explore(BatchWorker& worker, size_t position) {
     find_unnoted_copies(worker, position);
   }
   return !is_known && !has_lookalike && file.naming != Naming::shared &&
-         std::ranges::none_of(others, [&](const Entry& entry) { return may_be_earlier_image(entry, file); });
+         std::ranges::none_of(others, [&](const Entry& entry) {
+           return may_be_earlier_image(entry, file) || (entry.note && entry.note->is_claimed_by(file.collection));
+         });
 }
 
 void Scout::read(BatchWorker& worker, size_t position) {

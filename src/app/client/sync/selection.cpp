@@ -7,6 +7,7 @@
 #include "app/client/output.h"
 #include "app/client/remote/iiif.h"
 #include "app/client/sync/places.h"
+#include "app/client/sync/situation.h"
 #include "app/http/text.h"
 
 namespace mosaic::app::client::sync {
@@ -87,6 +88,34 @@ Selection::Selection(const PublishOptions& options, Batch& batch) : options_(opt
   is_one_file_ = options.paths.size() == 1 && !is_folder(options.paths.front());
   note_shared_names();
   note_whole_folders();
+  note_other_hashes();
+}
+
+void Selection::note_other_hashes() {
+  if (options_.manifest.empty()) {
+    return;
+  }
+  std::set<fs::path> roots(folders.begin(), folders.end());
+  roots.erase("");
+  std::ranges::copy_if(paths_, std::inserter(roots, roots.end()), is_folder);
+  for (fs::path above = is_one_file_ && !paths_.empty() ? from_anywhere(paths_.front()) : ""; above.has_filename();) {
+    roots.insert(above = above.parent_path());
+  }
+  for (const fs::path& root : roots) {
+    other_hashes_[collection_of(resolved(root), other_naming_)] = collection_of(resolved(root), naming_);
+  }
+  other_hashes_[collection_of(resolved_file(options_.manifest), other_naming_)] = collection_of_urls();
+}
+
+Note Selection::with_own_hashes(Note note) const {
+  for (Claim& claim : note.claims) {
+    if (const auto own = other_hashes_.find(claim.collection);
+        own != other_hashes_.end() && claim.manifest == manifest_) {
+      note.collection = note.collection == own->first ? own->second : note.collection;
+      claim.collection = own->second;
+    }
+  }
+  return note;
 }
 
 void Selection::note_whole_folders() {
@@ -134,6 +163,7 @@ File Selection::file_for(size_t position, const ManifestRow* row) const {
             .collection = is_remote ? collection_of_urls() : collection_of(resolved(folders[position]), naming_),
             .place = place_of(input.path),
             .manifest = manifest_,
+            .subfolders = subfolders_above(naming_by_rows_ && !is_remote ? input.name : ""),
             .is_compressed = !is_remote && is_compressed_without_checksum(input.path)};
   std::ranges::transform(kLabelTexts, file.given.begin(), [&](const auto& field) {
     const std::optional<std::string>& by_flag = options_.label.*field.second;
@@ -155,10 +185,16 @@ Collection Selection::collection_of_urls() const {
 void Selection::take_manifest(Batch& batch) {
   const Manifest manifest = read_manifest(options_.manifest, options_.manifest_encoding, options_.is_only_encoding);
   note_unused_columns(manifest);
+  if (options_.deletes && resolved_file(options_.manifest).native().starts_with("/proc/")) {
+    throw std::runtime_error(
+        "--delete knows a manifest by its path, and this one has another each time; save it as a file");
+  }
   manifest_ = place_of(options_.manifest);
+  manifest_time_ = fs::last_write_time(options_.manifest);
+  other_naming_ = naming_ + std::string(2, '\0') + resolved_file(options_.manifest).string();
   if (std::ranges::any_of(manifest.rows, [](const ManifestRow& row) { return !row.label.name.empty(); })) {
     naming_by_rows_ = manifest.has_short_name_heading ? Naming::name_column : Naming::listing_name_column;
-    naming_ += std::string(2, '\0') + resolved_file(options_.manifest).string();
+    std::swap(naming_, other_naming_);
   }
   Manifest of_files{.encoding = manifest.encoding};
   std::vector<ManifestRow> of_urls;
@@ -204,14 +240,16 @@ Link Selection::link_to(const std::string& url) const {
 bool Selection::add_urls(std::span<const ManifestRow> rows, Batch& batch) {
   const bool takes_all = takes_whole_table();
   std::map<std::string_view, const ManifestRow*> firsts;
-  bool agree = true;
+  std::set<std::string_view> disputed;
   for (const ManifestRow& row : rows) {
-    const ManifestRow& first = *firsts.emplace(row.file, &row).first->second;
-    if (first.label != row.label) {
-      agree = false;
+    if (const ManifestRow& first = *firsts.emplace(row.file, &row).first->second; first.label != row.label) {
+      disputed.insert(row.file);
       batch.add_rejection({.path = options_.manifest},
                           Rejected("bad_request", fmt::format("line {}: {}", row.line, contradiction(first, row))));
-    } else if (&first == &row && (takes_all || urls_.contains(row.file))) {
+    }
+  }
+  for (const ManifestRow& row : rows) {
+    if (firsts[row.file] == &row && !disputed.contains(row.file) && (takes_all || urls_.contains(row.file))) {
       add_url(row.file, &row);
     }
   }
@@ -220,7 +258,7 @@ bool Selection::add_urls(std::span<const ManifestRow> rows, Batch& batch) {
       batch.add(skipped_for_want_of_a_row(url));
     }
   }
-  return agree;
+  return disputed.empty();
 }
 
 void Selection::add_url(const std::string& url, const ManifestRow* row) {
@@ -261,14 +299,15 @@ void Selection::apply_rows(const Manifest& manifest, Batch& batch) {
 
 // A name that the manifest also gives to another file stands for neither, even if that file is not given now.
 void Selection::note_names_in(const Manifest& manifest) {
+  std::map<std::string, std::set<std::string>> files_of_name;
   for (const ManifestRow& row : manifest.rows) {
     if (!row.label.name.empty()) {
-      files_of_name_[prefixed(row.label.name)].insert(row.file);
+      files_of_name[prefixed(row.label.name)].insert(row.file);
       unread_names_.insert(prefixed(row.label.name));
     }
   }
   for (File& file : files) {
-    if (files_of_name_[file.name].size() > 1) {
+    if (files_of_name[file.name].size() > 1) {
       file.naming = Naming::shared;
     } else {
       unread_names_.erase(file.name);
@@ -282,6 +321,7 @@ void Selection::note_shared_names() {
   for (size_t position = 0; position < files.size(); ++position) {
     const auto [first, is_new] = first_of_name.emplace(files[position].name, position);
     names_.insert(first->first);
+    places_.insert(files[position].place);
     if (is_new) {
       continue;
     }
@@ -303,16 +343,25 @@ void Selection::rejoin_folder(const std::function<std::vector<Entry>(NameTag)>& 
   const bool is_named_by_path = file.naming == Naming::path || file.naming == Naming::option;
   // Of several folders, the one that has it listed wins, and then the one that noted it last.
   std::optional<std::pair<bool, uint64_t>> best;
+  const std::vector<Entry> namesakes = entries_named(tag_of(file.name));
+  bool may_lie_deeper = false;
   fs::path below;
   for (fs::path path = fs::absolute(inputs.front().path).lexically_normal(); path.has_filename();
        path = path.parent_path()) {
     below = below.empty() ? path.filename() : path.filename() / below;
     const Collection collection = collection_of(resolved(path.parent_path()), naming_);
     const std::string name = is_named_by_path ? prefixed(below) : file.name;
-    for (const Entry& entry : entries_named(tag_of(name))) {
+    const auto is_claimed = [&](const Entry& entry) {
+      return entry.note && (entry.note->collection == collection ||
+                            std::ranges::count(entry.note->claims, collection, &Claim::collection) > 0);
+    };
+    const std::vector<Entry> entries = entries_named(tag_of(name));
+    may_lie_deeper |= below.has_parent_path() &&
+                      (std::ranges::any_of(entries, &Entry::is_live) || std::ranges::any_of(namesakes, is_claimed));
+    for (const Entry& entry : entries) {
       const std::pair claim(entry.is_live(), entry.note ? entry.note->since : 0);
       const bool is_own = entry.note
-                              ? entry.note->collection == collection
+                              ? is_claimed(entry)
                               : is_named_by_path && std::ranges::count(file.pages, entry.key.image, &Page::id) > 0;
       if (is_own && (!best || claim > *best)) {
         best = claim;
@@ -321,6 +370,13 @@ void Selection::rejoin_folder(const std::function<std::vector<Entry>(NameTag)>& 
         folders.front() = path.parent_path();
       }
     }
+  }
+  if (!best && may_lie_deeper && options_.replace && file.naming == Naming::option &&
+      std::ranges::any_of(namesakes, &Entry::is_live)) {
+    throw Rejected("bad_request",
+                   fmt::format("it would replace \"{}\", which may be another file of a folder above it. "
+                               "Give --folder the folder from which its name starts",
+                               file.name));
   }
   names_ = {file.name};
   folders_in_part_ = {{file.collection, folders.front()}};
@@ -343,32 +399,65 @@ bool Selection::speaks_for(const Claim& claim) const {
          (claim.manifest == manifest_ || claim.manifest == Place{} || manifest_ == Place{});
 }
 
+bool Selection::has_lost_file_of(const Claim& claim) const {
+  const auto folder = whole_folders_.find(claim.collection);
+  return folder != whole_folders_.end() && !folder->second.is_of_urls && !places_.contains(claim.place) &&
+         !unread_places_.contains(claim.place);
+}
+
 std::vector<Claim> Selection::review_claims(const Entry& entry) const {
   std::vector<Claim> claims = entry.note->claims;
   for (const Claim& seen : entry.note->claims) {
-    const auto folder = whole_folders_.find(seen.collection);
-    const bool has_file = unread_places_.contains(seen.place);
     // A file that seems to have no row may have one of the bad ones.
-    if (folder == whole_folders_.end() || !folder->second.unreadable_part.empty() ||
-        names_.contains(entry.live->name) || (has_file && has_bad_rows_)) {
+    const bool may_stay = unread_places_.contains(seen.place) && (has_bad_rows_ || options_.manifest.empty());
+    if (!(speaks_for(seen) || has_lost_file_of(seen)) || may_stay ||
+        !whole_folders_.at(seen.collection).unreadable_part.empty()) {
       continue;
     }
     for (Claim& claim : claims) {
-      const bool is_file_gone = !has_file && !folder->second.is_of_urls && claim.place == seen.place;
-      claim.has_lapsed |= is_file_gone || options_.takes_over || (claim == seen && speaks_for(claim));
+      claim.has_lapsed |= claim == seen || options_.takes_over || (has_lost_file_of(seen) && claim.place == seen.place);
     }
   }
   return claims;
 }
 
-fs::path Selection::path_of(const std::string& name, const fs::path& folder) const {
-  const auto rows = files_of_name_.find(name);
-  if (rows == files_of_name_.end() || rows->second.empty()) {
-    return from_anywhere(folder / name.substr(std::min(prefixed("").size(), name.size())));
+bool Selection::may_have_lain_in(const fs::path& below, Collection collection, const Entry& entry) const {
+  if (!naming_by_rows_ && entry.note->subfolders.empty()) {
+    return entry.live->name.starts_with(prefixed(below / ""));
   }
-  const fs::path from_manifest = from_anywhere(options_.manifest.parent_path() / *rows->second.begin());
-  const bool is_in_folder = from_manifest.native().starts_with((from_anywhere(folder) / "").native());
-  return is_in_folder ? from_manifest : from_anywhere(folder / *rows->second.begin());
+  return entry.note->subfolders.empty() || entry.note->collection != collection ||
+         std::ranges::count(entry.note->subfolders, hash_of_subfolder(below)) > 0;
+}
+
+fs::path Selection::look_for(const Entries& missing, Collection collection, const fs::path& below) {
+  const fs::path folder = whole_folders_.at(collection).path / below;
+  fs::path blind_spot;
+  // A disk that is not mounted leaves hidden files at most.
+  bool is_empty = !below.empty();
+  std::error_code error;
+  for (const fs::directory_entry& found : fs::directory_iterator(folder, error)) {
+    const fs::path name = found.path().filename();
+    is_empty &= name.native().starts_with('.');
+    if (found.is_regular_file(error)) {
+      if (const Place place = place_of(found); !places_.contains(place)) {
+        unread_places_.insert(place);
+      }
+      continue;
+    }
+    const Entries here =
+        those(missing, [&](const Entry& one) { return may_have_lain_in(below / name, collection, one); });
+    if (!here.empty()) {
+      blind_spot =
+          std::max(blind_spot, found.is_symlink(error) ? found.path() : look_for(here, collection, below / name));
+    }
+  }
+  return is_empty ? folder : blind_spot;
+}
+
+bool Selection::has_manifest_changed() const {
+  std::error_code ignored;
+  return fs::is_regular_file(options_.manifest, ignored) &&
+         fs::last_write_time(options_.manifest, ignored) != manifest_time_;
 }
 
 bool Selection::may_be_of_unread_file(const Entry& entry) const {

@@ -24,7 +24,8 @@ class Selection {
 
   Link link_to(const std::string& url) const;
   bool is_one_file() const { return is_one_file_; }
-  // Such a file keeps the name and the collection that a sync of a folder above it gave it. REQUIRES: its pages.
+  // Such a file keeps the name and the collection that a sync of a folder above it gave it. Throws Rejected
+  // if it might replace another file's listing. REQUIRES: its pages.
   void rejoin_folder(const std::function<std::vector<Entry>(NameTag)>& entries_named);
   // Those that have no pages by now.
   void note_unread_files();
@@ -35,10 +36,20 @@ class Selection {
   bool has_file_named(const std::string& name) const { return names_.contains(name); }
   // Whether it is a claim of one of those, and of no other manifest than the command's.
   bool speaks_for(const Claim& claim) const;
-  // The claims on a live listing, with those lapsed whose file or row is gone.
+  // Whether it is a claim of one of those folders, which no longer has its file.
+  bool has_lost_file_of(const Claim& claim) const;
+  // The claims on a live listing that no file of the command has, with those lapsed whose file or row is gone.
   std::vector<Claim> review_claims(const Entry& entry) const;
-  // Where the file of that name would be in one of those folders.
-  std::filesystem::path path_of(const std::string& name, const std::filesystem::path& folder) const;
+  // Reads one of those folders anew, wherever these listings' files may have lain. Files that are hidden, or have come
+  // since the command began, then count as there. Returns such a subfolder that is empty or a link, if there is one.
+  std::filesystem::path look_for(const Entries& missing, Collection collection,
+                                 const std::filesystem::path& below = {});
+  bool has_manifest_changed() const;
+
+  // A collection has one hash while its manifest gives names, and another while it gives none. This leads from those
+  // that the command's collections do not have now to those that they have.
+  const std::map<Collection, Collection>& other_hashes() const { return other_hashes_; }
+  Note with_own_hashes(Note note) const;
 
   // These three go together.
   std::vector<InputFile> inputs;
@@ -55,6 +66,8 @@ class Selection {
   bool add_urls(std::span<const ManifestRow> rows, Batch& batch);
   void add_url(const std::string& url, const ManifestRow* row);
   void note_whole_folders();
+  void note_other_hashes();
+  bool may_have_lain_in(const std::filesystem::path& below, Collection collection, const Entry& entry) const;
   Collection collection_of_urls() const;
   // All of its rows, and not only those of the given files.
   bool takes_whole_table() const;
@@ -71,9 +84,10 @@ class Selection {
   std::map<std::filesystem::path, std::filesystem::path> unreadable_parts_;
   bool is_one_file_ = false;
   std::string naming_;
+  std::string other_naming_;
+  std::map<Collection, Collection> other_hashes_;
   Place manifest_{};
-  // As the manifest gives them.
-  std::map<std::string, std::set<std::string>> files_of_name_;
+  std::filesystem::file_time_type manifest_time_;
   bool has_bad_rows_ = false;
   // Nothing if no row has a name.
   std::optional<Naming> naming_by_rows_;
@@ -81,6 +95,8 @@ class Selection {
   // The folders of which only some files were given.
   std::map<Collection, std::filesystem::path> folders_in_part_;
   std::set<std::string> unread_names_;
+  // Of the command's files, and of the others that its folders have.
+  std::set<Place> places_;
   std::set<Place> unread_places_;
   std::set<std::string> names_;
 };

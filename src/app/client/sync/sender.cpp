@@ -12,6 +12,14 @@ namespace {
 
 bool is_in_record(const Entry& entry) { return entry.live && entry.live->state != Listing::State::lost; }
 
+bool is_any_removed(PeerClient& peer, const std::set<Key>& listings) {
+  Survey now;
+  return std::ranges::any_of(listings, [&](Key key) {
+    now.read_record(peer, key.image);
+    return now.at(key).is_removed() || now.at({kEveryName, key.image}).is_removed();
+  });
+}
+
 }  // namespace
 
 ClientRequest request_to_end(const Entry& entry, const Survey& survey) {
@@ -74,8 +82,18 @@ void Sender::send_notes(std::span<const Write> writes) {
   }
 }
 
+// No request can be conditional on another listing. So those that it continues are read before it, and again after.
 bool Sender::send(const Write& write, bool takes_name) {
-  return save_unless_overtaken(worker_.peer, request_for(write, takes_name));
+  const ClientRequest request = request_for(write, takes_name);
+  if (is_any_removed(worker_.peer, write.continues) || !save_unless_overtaken(worker_.peer, request)) {
+    return false;
+  }
+  if (survey_.at(write.key).live || !is_any_removed(worker_.peer, write.continues)) {
+    return true;
+  }
+  worker_.peer.save(
+      {.method = "DELETE", .target = with_parameters("/v1/images/" + write.key.image.text(), {{"name", file_.name}})});
+  return false;
 }
 
 // It leaves out what the peer would keep or hand on anyway, so that an edit that has only just been made stands.

@@ -32,6 +32,7 @@ Situation::Situation(std::span<const File> files, Holdings holdings, const Run& 
     const NameTag name = names_.emplace_back(tag_of(file.name));
     collections_.insert(file.collection);
     named_[name].push_back(&file);
+    placed_[file.place].push_back(&file);
     for (const ImageId dropped : file.dropped_pages) {
       holders_[dropped].push_back(&file);
     }
@@ -53,6 +54,8 @@ const File* Situation::file_with(Key key) const {
 std::span<const File* const> Situation::holders_of(ImageId image) const { return files_at(holders_, image); }
 
 std::span<const File* const> Situation::files_named(NameTag name) const { return files_at(named_, name); }
+
+std::span<const File* const> Situation::files_from(Place place) const { return files_at(placed_, place); }
 
 std::vector<ImageId> Situation::held_images() const {
   std::vector<ImageId> images;
@@ -83,6 +86,13 @@ Entries Situation::earlier_images(const File& file) const {
   return those(holdings.named(name_of(file)), [&](const Entry& entry) {
     return entry.live && may_be_earlier_image(entry, file) && !wanted_.contains(entry.key) &&
            !is_former_id(entry.key.image, file);
+  });
+}
+
+Entries Situation::shared_earlier_images(const File& file) const {
+  return those(holdings.named(name_of(file)), [&](const Entry& entry) {
+    return run.replace && entry.live && !may_be_earlier_image(entry, file) && file.naming != Naming::shared &&
+           entry.note->is_claimed_by(file.collection) && !wanted_.contains(entry.key);
   });
 }
 
@@ -144,7 +154,7 @@ Entries Situation::loose_lookalikes(const File& file, const Page& page) {
 }
 
 bool Situation::has_texts_of(const Entry& old, const Entry& heir) const {
-  const File* file = file_with(heir.key);
+  const File* file = run.is_for(heir.key.image) ? file_with(heir.key) : nullptr;
   for (size_t text = 0; text < old.live->texts.size(); ++text) {
     const std::string& had = old.live->texts[text];
     if (!had.empty() && had != heir.live->texts[text] && (file == nullptr || !file->given[text])) {

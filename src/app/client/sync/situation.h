@@ -43,6 +43,7 @@ class Situation {
   std::vector<ImageId> held_images() const;
   // The files that have this name, in order.
   std::span<const File* const> files_named(NameTag name) const;
+  std::span<const File* const> files_from(Place place) const;
 
   static bool is_ours(const Entry& entry, const File& file);
   // Whether the user has said that this image, which has or had the file's name, is the file's own.
@@ -55,6 +56,8 @@ class Situation {
   Entries entries_of(const Page& page) const;
   // The other live images of the file's name, but for namesakes from elsewhere and its own former ids.
   Entries earlier_images(const File& file) const;
+  // Those that --replace would end, if another folder had not synced them since. They stay for that one.
+  Entries shared_earlier_images(const File& file) const;
   // Its live listings under the ids that earlier versions gave it.
   Entries former_listings(const File& file) const;
   bool has_had_another_name(const File& file, const Page& page) const;
@@ -85,6 +88,7 @@ class Situation {
   std::map<Key, const File*> wanted_;
   std::map<ImageId, std::vector<const File*>> holders_;
   std::map<NameTag, std::vector<const File*>> named_;
+  std::map<Place, std::vector<const File*>> placed_;
   // Made when first needed, since they fetch looks.
   Likeness::Finder watched_;
   Likeness::Finder loose_;

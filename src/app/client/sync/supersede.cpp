@@ -156,14 +156,17 @@ class Succession {
   std::vector<Write> hand_over(const Pages& heirs, Write::Cause cause) const {
     const size_t file = now_.place_of(file_);
     std::vector<Write> writes;
-    if (heirs.empty() && old_.note && old_.note->is_withdrawn != is_withdrawn(old_)) {
+    if (old_.note && old_.note->is_withdrawn != is_withdrawn(old_)) {
       // The picture may come back under another name.
       writes.push_back({.kind = Write::Kind::note, .file = file, .key = old_.key, .note = *old_.note});
       writes.back().note.is_withdrawn = is_withdrawn(old_);
     }
     for (const Page* heir : heirs) {
-      writes.push_back(
-          {.kind = Write::Kind::put, .file = file, .key = {old_.key.name, heir->id}, .listing = inheritance_of(*heir)});
+      writes.push_back({.kind = Write::Kind::put,
+                        .file = file,
+                        .key = {old_.key.name, heir->id},
+                        .listing = inheritance_of(*heir),
+                        .continues = {old_.key}});
     }
     // A peer hands on every text that the heir lacks, and so also an edit that has only just been made.
     if (heirs.size() == 1 && now_.has_texts_of(old_, {.key = writes.back().key, .live = writes.back().listing})) {

@@ -8,8 +8,6 @@
 namespace mosaic::app::client::sync {
 namespace {
 
-// Stands for the names that an image never had, when it is removed under all.
-constexpr NameTag kEveryName{};
 // Reading one by its key takes as long as reading so many with the whole catalogue.
 constexpr size_t kListingsForAKey = 8;
 // They are read sooner than a catalogue's first page.
@@ -54,7 +52,8 @@ bool Survey::read_whole(PeerClient& peer, size_t most) {
   }
   const std::lock_guard lock(mutex_);
   // They are written first and read last, so another sync's new listing is never seen without its note.
-  read_notes(peer, holdings_);
+  read_notes(peer, [&](Key key, const Note& note) { holdings_.note(key, interpret_(note)); });
+  run_number_ = read_run_number(peer) + 1;
   for (const auto& [key, entry] : holdings_.all()) {
     run_number_ = std::max(run_number_, entry.note ? entry.note->since + 1 : 0);
   }
@@ -112,11 +111,16 @@ void Survey::read_name(PeerClient& peer, NameTag name) {
   names_read_.insert(name);
 }
 
+std::optional<Note> Survey::current_note(PeerClient& peer, Key key) const {
+  const std::optional<Note> note = sync::read_note(peer, key);
+  return note ? std::optional(interpret_(*note)) : std::nullopt;
+}
+
 void Survey::read_note(PeerClient& peer, Key key) {
   if (const std::lock_guard lock(mutex_); !reads_on_demand_ || notes_read_.contains(key)) {
     return;
   }
-  const std::optional<Note> note = sync::read_note(peer, key);
+  const std::optional<Note> note = current_note(peer, key);
   const std::lock_guard lock(mutex_);
   if (notes_read_.insert(key).second && note && !holdings_.at(key).note) {
     holdings_.note(key, *note);

@@ -13,6 +13,9 @@ namespace mosaic::app::client::sync {
 // Thread-safe.
 class Survey {
  public:
+  // Every note that is read passes through `interpret`.
+  explicit Survey(std::function<Note(Note)> interpret = std::identity()) : interpret_(std::move(interpret)) {}
+
   // The whole catalogue, and then all notes, which alone need the token. It comes first.
   void read_catalogue(PeerClient& peer) { read_whole(peer, SIZE_MAX); }
   // Without the notes. False, and it takes none, if there are more than `most`.
@@ -25,6 +28,8 @@ class Survey {
   void read_note(PeerClient& peer, Key key);
   void read_record(PeerClient& peer, ImageId image);
   void read_record_again(PeerClient& peer, ImageId image);
+  // As the network has it now. The survey stays as it is.
+  std::optional<Note> current_note(PeerClient& peer, Key key) const;
   // The listings of the file's name that have ended, but for namesakes from elsewhere.
   void read_endings(PeerClient& peer, const File& file);
   // Whether an image was removed or lost its thumbnail, and no sync has noted its look.
@@ -56,6 +61,7 @@ class Survey {
   void take_listing(const Json& item);
   void merge(ImageId image, const Json& record);
 
+  const std::function<Note(Note)> interpret_;
   bool reads_on_demand_ = false;
   uint64_t run_number_ = 1;
   std::mutex first_batch_;

@@ -34,7 +34,9 @@ class Sync {
              .takes_over = options.takes_over,
              .is_alone = selection.is_one_file(),
              .earlier_scans = options.earlier_scans,
+             .only_pages = options.only_pages,
              .is_of_unread_file = [&selection](const Entry& entry) { return selection.may_be_of_unread_file(entry); }},
+        survey_(std::bind_front(&Selection::with_own_hashes, &selection)),
         progress_(selection.files.size()) {}
 
   void run() {
@@ -65,6 +67,11 @@ class Sync {
     if (run_.replace && !run_.is_vouched_for()) {
       std::ranges::transform(selection_.files, std::inserter(collections, collections.end()), &File::collection);
     }
+    for (const auto& [other, own] : selection_.other_hashes()) {
+      if (collections.contains(own)) {
+        collections.insert(other);
+      }
+    }
     return collections;
   }
 
@@ -87,7 +94,11 @@ class Sync {
       looks_.fetch_nothing();
     }
     run_.number = survey_.run_number();
-    scout_.emplace(selection_, run_, survey_.holdings(), survey_, looks_, workers_);
+    const Holdings holdings = survey_.holdings();
+    scout_.emplace(selection_, run_, holdings, survey_, looks_, workers_);
+    if (!options_.dry_run) {
+      note_great_losses(peer, selection_, holdings, survey_);
+    }
   }
 
   bool explore(BatchWorker& worker, size_t position) {
@@ -110,8 +121,11 @@ class Sync {
     file.has_failed = true;
     const bool is_stranger = explore(worker, position);
     file.has_failed = false;
-    if (!is_stranger) {
+    // A dry run saves no look in the network.
+    if (!is_stranger || options_.dry_run) {
       scout_->put_aside(position);
+    }
+    if (!is_stranger) {
       return nullptr;
     }
     const Plan plan = make_plan({&file, 1}, {}, run_, looks_);
@@ -255,6 +269,7 @@ class Sync {
         if (!options_.dry_run && !is_note(write) && !sender.send(write, takes_name)) {
           progress.overtaken = {write.key.image, write.replaces.value_or(write.key.image)};
           std::ranges::transform(file.pages, std::back_inserter(progress.overtaken), &Page::id);
+          std::ranges::transform(write.continues, std::back_inserter(progress.overtaken), &Key::image);
           return false;
         }
         progress.outcome.add(write, file, survey_);

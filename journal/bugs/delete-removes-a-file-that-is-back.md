@@ -1,0 +1,13 @@
+# `--delete` removed a listing whose file was there
+
+**Found by** the tester of the clients, a model. The file came back during the sync, or was hidden and had never left.
+
+**Cause.** "Gone" meant that the walk at the start had not yielded it.
+
+**Fix.** Before deleting, the sync reads the listings' versions, and then the folders again, with hidden entries. A manifest that has changed meanwhile stops the deletion.
+
+**What remains.** IIIF documents are not read again. A canvas that returns during a sync is deleted, and comes back with its texts at the next.
+
+**Cost.** A second walk, only if a listing lacks its file.
+
+**Tests.** `test_a_file_that_returns_during_the_sync_stays`, `test_a_row_that_returns_during_the_sync_stays`, `test_a_file_that_syncs_leave_out_stays_until_it_is_gone`.

@@ -1,0 +1,130 @@
+"""What `mosaic publish --delete` must know before it ends a listing."""
+
+import json
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+from advice import follow
+from proxy import BUSY, before_first_write, proxying
+from test_mirroring import ALL, edit, folder, names, titles, write_manifest, write_names  # noqa: F401
+from test_syncs import client, peer, scan  # noqa: F401
+
+from local_network import mosaic
+
+# ruff: noqa: F811
+
+
+@pytest.mark.parametrize(("box", "row"), [("box", "box\\5.tif"), ("box", "5.tif"), (b"caf\xe9", None)])
+def test_an_unmounted_subfolder_is_noticed_however_its_files_are_named(peer, client, scan, box, row):
+    box = Path("f", os.fsdecode(box))
+    for number in (1, 2, 3):
+        scan(f"f/{number}.tif", number)
+    scan(box / "5.tif", 5)
+    Path("f/always empty").mkdir()
+    manifest = write_names({"1.tif": "A", "2.tif": "B", "3.tif": "C", row: "D"}) if row else ()
+    peer.run("publish", "f", *manifest)
+    Path("f/1.tif").unlink()
+    peer.run("publish", "f", "--delete", *manifest, check=False)
+    (box / "5.tif").unlink()
+    assert "its disk may only be away" in peer.run("publish", "f", "--delete", *manifest, check=False).stderr
+    assert len(names(client)) == 3
+
+
+def test_a_file_that_returns_during_the_sync_stays(peer, client, scan, folder):
+    away = (folder / "1.tif").rename("away.tif")
+    scan("f/5.tif", 5)
+    with proxying(before_first_write(peer, lambda: away.rename("f/1.tif"))) as url:
+        mosaic("publish", "f", "--delete", "--peer", url, token=peer.token)
+    assert names(client) == [*ALL, "5.tif"]
+
+
+def test_a_row_that_returns_during_the_sync_stays(peer, client, folder):
+    command = ("publish", "f", "--delete", *write_manifest(*ALL[1:]))
+    with proxying(before_first_write(peer, lambda: write_manifest(*ALL))) as url:
+        assert "has changed" in mosaic(*command, "--peer", url, token=peer.token, check=False).stderr
+    assert names(client) == ALL
+
+
+@pytest.mark.parametrize("name", [".cover.tif", "#recycle/5.tif"])
+def test_a_file_that_syncs_leave_out_stays_until_it_is_gone(peer, client, scan, folder, name):
+    peer.run("publish", scan(f"f/{name}", 5), "--folder", "f")
+    peer.run("publish", "f", "--delete")
+    assert names(client) == [name, *ALL]
+    (folder / name).unlink()
+    peer.run("publish", "f", "--delete", "--force")
+    assert names(client) == ALL
+
+
+@pytest.mark.parametrize("first_run", ["refused", "without --delete", "broken off"])
+def test_another_disks_pictures_never_outvote_the_missing_ones(peer, client, scan, folder, first_run):
+    folder.rename("away")
+    for number in range(5, 10):
+        scan(f"f/{number}.tif", number)
+
+    def answer(request):
+        return BUSY if first_run == "broken off" and "name=9.tif" in request.target else request.send_to(peer)
+
+    with proxying(answer) as url:
+        options = [] if first_run == "without --delete" else ["--delete"]
+        mosaic("publish", "f", *options, "--jobs", 1, "--patience", 1, "--peer", url, token=peer.token, check=False)
+    for _ in range(2):
+        assert "add --force" in peer.run("publish", "f", "--delete", check=False).stderr
+    assert names(client)[:4] == ALL
+    peer.run("publish", "f", "--delete", "--force")
+    Path("f/5.tif").unlink()
+    peer.run("publish", "f", "--delete")
+    assert names(client) == ["6.tif", "7.tif", "8.tif", "9.tif"]
+
+
+@pytest.mark.parametrize("edited", ["after a copy", "during a move"])
+def test_an_edit_that_the_pictures_other_file_lacks_keeps_its_listing(peer, client, folder, edited):
+    def correct():
+        edit(client, "1.tif", rights="CC BY")
+
+    shutil.copy("f/1.tif", "f/one.tif")
+    if edited == "after a copy":
+        peer.run("publish", "f")
+        correct()
+    (folder / "1.tif").unlink()
+    with proxying(before_first_write(peer, correct)) as url:
+        done = mosaic("publish", "f", "--delete", "--json", "--peer", url, token=peer.token, check=False)
+        assert (done.returncode, names(client)) == (1, [*ALL, "one.tif"])
+        follow(peer, json.loads(done.stdout)["gone"][0])
+    peer.run("publish", "f", "--delete")
+    assert [listing.name for listing in client.listings() if listing.rights == "CC BY"] == ["one.tif"]
+
+
+def test_a_scan_that_was_set_aside_keeps_the_texts_that_its_rescan_lacks(peer, client, scan, folder):
+    (folder / "1.tif").rename("f/old.tif")
+    scan("f/new.tif", 1.1)
+    peer.run("publish", "f")
+    Path("f/old.tif").unlink()
+    assert "lacks its texts" in peer.run("publish", "f", "--delete", check=False).stdout
+    assert "old.tif" in names(client)
+
+
+def test_a_dry_run_has_the_same_doubt_as_the_sync(peer, scan, folder):
+    (folder / "1.tif").unlink()
+    scan("f/one.tif", 1.1)
+    dry, real = (peer.run("publish", "f", "--delete", "--json", *more, check=False) for more in (["--dry-run"], []))
+    assert (dry.returncode, json.loads(dry.stdout)["gone"]) == (1, json.loads(real.stdout)["gone"])
+
+
+@pytest.mark.parametrize("is_deleted_first", [False, True])
+def test_advice_about_one_page_leaves_the_others_alone(peer, client, scan, folder, is_deleted_first):
+    pages = peer.ask("publish", scan("f/album.tif", 5, 6, 7))["files"][0]["page_ids"]
+    for page, title in zip(pages, ["Five", "Six"], strict=False):
+        client.edit(page, name="album.tif", title=title)
+    peer.run("remove", pages[2])
+    Path("f/album.tif").unlink()
+    if is_deleted_first:
+        peer.run("publish", "f", "--delete")
+    scan("f/new.tif", 5.1, 6.1, 7)
+    for _ in range(2):
+        report = json.loads(peer.run("publish", "f", "--delete", "--json", check=False).stdout)
+        follow(peer, next(one for one in report["files"] + report.get("gone", []) if "advice" in one))
+    peer.run("publish", "f", "--delete")
+    assert titles(client) == [("new.tif", "Five"), ("new.tif", "Six")]
+    assert names(client) == [*ALL, "new.tif", "new.tif"]
