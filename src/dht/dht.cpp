@@ -218,6 +218,17 @@ struct Dht::Parts {
     co_return co_await write(std::move(batch), std::move(how));
   }
 
+  // Returns why something still is.
+  Task<std::optional<std::string>> wait_until_nothing_is_owed(Time deadline) const {
+    while (owes_data()) {
+      if (context.now() >= deadline) {
+        co_return "this peer has set records aside that the network has yet to take; it stays until they are handed in";
+      }
+      co_await Sleep(context.clock(), kPoll);
+    }
+    co_return obstacle_to_leaving();
+  }
+
   bool has_caught_up(const Replica& replica) const {
     if (!replica.config().seat_of(context.self)) {
       return true;
@@ -277,6 +288,7 @@ struct Dht::Parts {
   Hubs hubs;
   bool was_ready = false;
   std::function<bool()> owes_data = [] { return false; };
+  std::function<std::optional<std::string>()> obstacle_to_leaving = [] { return std::nullopt; };
   TaskScope tasks;
 };
 
@@ -405,18 +417,28 @@ Status Dht::status() const {
 const HubCounters& Dht::hub_counters() const { return parts_->hubs.counters(); }
 
 Task<std::optional<std::string>> Dht::leave(Time deadline) {
-  while (parts_->owes_data()) {
-    if (parts_->context.now() >= deadline) {
-      co_return "this peer has set records aside that the network has yet to take; it stays until they are handed in";
-    }
-    co_await Sleep(parts_->context.clock(), kPoll);
+  std::optional<std::string> refusal = co_await parts_->wait_until_nothing_is_owed(deadline);
+  if (!refusal) {
+    refusal = co_await dht::leave(parts_->context, parts_->replicas, parts_->roll_call, parts_->reconfigurer, deadline);
   }
-  co_return co_await dht::leave(parts_->context, parts_->replicas, parts_->roll_call, parts_->reconfigurer, deadline);
+  if (refusal) {
+    co_return refusal;
+  }
+  // Handing over may have shown that a recovery has overruled a copy.
+  refusal = co_await parts_->wait_until_nothing_is_owed(deadline);
+  if (refusal) {
+    parts_->context.leaving = false;
+    parts_->directory.report_staying();
+  }
+  co_return refusal;
 }
 
 Task<> Dht::stop() { return parts_->replicas.close_store(); }
 
-void Dht::stay_while(std::function<bool()> owes) { parts_->owes_data = std::move(owes); }
+void Dht::stay_while(std::function<bool()> owes, std::function<std::optional<std::string>()> obstacle) {
+  parts_->owes_data = std::move(owes);
+  parts_->obstacle_to_leaving = std::move(obstacle);
+}
 
 Task<Recovery> Dht::force_recovery() { return parts_->recovery.run(); }
 

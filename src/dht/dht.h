@@ -100,6 +100,9 @@ struct Recovery {
   std::vector<Range> rebuilt;
   // For the operator. Without it, every stuck range is among `rebuilt`, and all who answered have followed.
   std::optional<std::string> failure;
+  // If anything was rebuilt: the peers that took part, and the addresses that were called in vain.
+  size_t answered = 0;
+  std::vector<Address> absent{};
 };
 
 // Of the newest configuration that a peer knows for a key, whatever its part in it.
@@ -250,7 +253,8 @@ class Dht {
   // answers nothing. It waits for the disk, and may be abandoned at any time.
   Task<> stop();
   // While `owes` is true, the peer has data that the network has yet to take, and `leave` waits.
-  void stay_while(std::function<bool()> owes);
+  // It refuses while `obstacle` tells of data that waiting would not bring to the network.
+  void stay_while(std::function<bool()> owes, std::function<std::optional<std::string>()> obstacle);
   // The operator's override: rebuilds every range that has lost its quorum or its data, from the disks that still
   // answer. If that is half of the ring or more, the peers that answer go on as a lineage of their own. It fails
   // at a client.

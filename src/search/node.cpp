@@ -161,6 +161,8 @@ uint64_t Node::images_stored() const { return parts_->store.count_of_kind(layout
 
 bool Node::has_copies_to_hand_in() const { return parts_->hand_in.is_pending(); }
 
+std::optional<std::string> Node::damage_to_hand_in() const { return parts_->hand_in.damage(); }
+
 bool Node::is_mending() const {
   return !parts_->dht.directory().peers().owing_records().empty() ||
          std::ranges::any_of(parts_->dht.status().ranges, [this](const dht::RangeStatus& held) {

@@ -73,6 +73,8 @@ class Node {
   size_t records_to_tidy() const;
   // Copies that a recovery has overruled, or that were set aside to rejoin.
   bool has_copies_to_hand_in() const;
+  // See HandIn::damage.
+  std::optional<std::string> damage_to_hand_in() const;
   // Whether a range that it serves has yet to end its repair, or the network awaits a hand-in.
   bool is_mending() const;
   const RepairCounters& repair_counters() const;

@@ -173,6 +173,12 @@ void request_recovery(const PeerOptions& peer) {
   print_answer(peer, answer,
                fmt::format("Rebuilt {}{}. {}\n", client.was_repeated() ? "at least " : "",
                            counted(answer.at("ranges").size(), "range"), joined(answer["ranges"])));
+  if (const Json absent = answer.value("absent", Json::array()); !absent.empty()) {
+    fmt::print(stderr,
+               "note: {} took part, and nobody answered at {}. If a folder of those has survived, keep it and start "
+               "its peer, with --rejoin if it is turned away\n",
+               counted(answer.at("answered").get<size_t>(), "peer"), joined(absent));
+  }
   if (!answer["ranges"].empty() || client.was_repeated()) {
     fmt::print(stderr, "note: to put back what was lost, each publisher publishes its folders again\n");
   }

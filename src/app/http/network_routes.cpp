@@ -191,7 +191,13 @@ Reply force_recovery(Call call) {
   for (const dht::Range range : recovery.rebuilt) {
     ranges.push_back(range.text());
   }
-  co_return json_response({{"ranges", std::move(ranges)}});
+  Json answer{{"ranges", std::move(ranges)}};
+  if (!recovery.rebuilt.empty()) {
+    answer["answered"] = recovery.answered;
+    answer["absent"] = Json::array();
+    std::ranges::transform(recovery.absent, std::back_inserter(answer["absent"]), &Address::text);
+  }
+  co_return json_response(answer);
 }
 
 }  // namespace mosaic::app

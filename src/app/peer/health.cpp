@@ -183,6 +183,9 @@ Health HealthWatch::assess() {
                "Ranges that a recovery rebuilt are being refilled from the images' records. Searches that need them "
                "are partial until that ends.");
   }
+  if (const std::optional<std::string> damage = node_.damage_to_hand_in()) {
+    health.add(State::degraded, *damage);
+  }
   if (node_.has_copies_to_hand_in()) {
     health.add(State::degraded,
                "This peer is handing in what it held in another past. Keep it running: until then, answers can be "

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "dht/common_wire.h"
 #include "dht/consensus/lone_copies.h"
@@ -171,8 +172,10 @@ void Replicas::adopt_if_newer(const Config& config) {
 }
 
 void Replicas::note_copies_overruled_by(const Config& config) {
+  // Not by its address, at which another folder may have stood in for this one.
+  const bool is_read = std::ranges::count(config.history | std::views::join, context_.self.id, &PeerInfo::id) > 0;
   for (const Replica* replica : overlapping(config.range)) {
-    if (const Config& own = replica->config(); own.rebuild != config.rebuild && !config.lists(context_.self)) {
+    if (const Config& own = replica->config(); own.rebuild != config.rebuild && !is_read) {
       overruled_.add(own.range.depth > config.range.depth ? own.range : config.range);
     }
   }

@@ -4,7 +4,6 @@
 #include <bit>
 #include <utility>
 
-#include "dht/era.h"
 #include "runtime/bytes.h"
 
 namespace mosaic::dht {
@@ -72,7 +71,7 @@ bool RouteTable::learn(Range range, Epoch epoch, std::span<const PeerId> ids) {
     return false;
   }
   if (era_of(epoch) > era_of(outer != nullptr ? outer->epoch : 0)) {
-    knows_later_era_ = true;
+    highest_era_ = std::max(highest_era_, era_of(epoch));
     if (on_later_era_) {
       on_later_era_();
     }

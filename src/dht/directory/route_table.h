@@ -11,6 +11,7 @@
 
 #include "dht/directory/ring_table.h"
 #include "dht/directory/table_watcher.h"
+#include "dht/era.h"
 #include "dht/gossip/gossip.h"
 #include "dht/peer_info.h"
 
@@ -49,7 +50,8 @@ class RouteTable : public Topic {
   const RingTable<RouteRow>& rows() const { return rows_; }
   bool covers_ring() const;
   // Whether any range is known to have been rebuilt.
-  bool knows_later_era() const { return knows_later_era_; }
+  bool knows_later_era() const { return highest_era_ > 0; }
+  Era highest_era() const { return highest_era_; }
   // `handler` runs whenever a route puts a key in a later era. It must not use the table.
   void on_later_era(std::function<void()> handler) { on_later_era_ = std::move(handler); }
   void set_watcher(TableWatcher* watcher) { watcher_ = watcher; }
@@ -66,7 +68,7 @@ class RouteTable : public Topic {
   RingTable<RouteRow> rows_;
   std::map<Range, std::vector<PeerId>> many_holders_;
   TableWatcher* watcher_ = nullptr;
-  bool knows_later_era_ = false;
+  Era highest_era_ = 0;
   std::function<void()> on_later_era_;
   // No row has ever been wider.
   uint8_t shallowest_ = Range::kMaxDepth;

@@ -16,6 +16,8 @@ namespace {
 
 // More are a sign of a partition, and their neighbours would be nearly everybody anyway.
 constexpr double kLargestShareOfSuspects = 1.0 / 16;
+// Each takes in the peers that were late for the one before.
+constexpr int kMostDiagnoses = 4;
 
 // The holders fill from all the survivors' disks.
 Config rebuilt_from(Range range, const std::vector<PeerInfo>& survivors, Epoch epoch, uint64_t rebuild) {
@@ -92,6 +94,15 @@ std::vector<PeerInfo> needed_for(const std::vector<Config>& stuck, const Muster:
   std::vector<PeerInfo> needed = findings.present;
   std::erase_if(needed, [&](const PeerInfo& peer) { return !ids.contains(peer.id); });
   return needed;
+}
+
+// The survivors may know nothing of a range's own era, and yet keep catalogue entries and tombstones with its versions.
+Era next_era(const std::vector<Config>& stuck, const Muster::Findings& findings) {
+  Era highest = findings.highest_era;
+  for (const Config& config : stuck) {
+    highest = std::max(highest, era_of(config.epoch + kEpochLeap));
+  }
+  return std::min<int>(highest + 1, kLastEraOfRecoveries);
 }
 
 Recovery given_up_for(Address silent) {
@@ -208,12 +219,11 @@ Task<bool> ForcedRecovery::is_stuck(Muster::Known range, const std::vector<PeerI
   co_return replicas_.at(config) != nullptr && !(survey.is_quorum(config) && has_data);
 }
 
-void ForcedRecovery::rebuild(const Config& config, const Muster::Findings& findings) {
+void ForcedRecovery::rebuild(const Config& config, Era era, const Muster::Findings& findings) {
   const std::vector<PeerInfo> survivors = heirs_of(config, findings);
   context_.runtime.log.warn(fmt::format("range {}: rebuilt by the operator from the disks of {} peers",
                                         config.range.text(), survivors_of(config, findings).size()));
-  const Era next_era = std::min<int>(era_of(config.epoch + kEpochLeap) + 1, kLastEraOfRecoveries);
-  const Epoch least = std::max(config.epoch + kEpochLeap, first_epoch_of(next_era));
+  const Epoch least = std::max(config.epoch + kEpochLeap, first_epoch_of(era));
   // Random, so that two operators do not give one epoch two meanings.
   const Epoch epoch = least + static_cast<Epoch>(context_.runtime.random.below(kEpochLeap));
   Config next = rebuilt_from(config.range, survivors, epoch, context_.runtime.random());
@@ -228,9 +238,24 @@ void ForcedRecovery::rebuild(const Config& config, const Muster::Findings& findi
 }
 
 Task<ForcedRecovery::Diagnosis> ForcedRecovery::examine(std::vector<Range> suspects) {
-  Diagnosis diagnosis{.findings = co_await muster_.call(std::move(suspects))};
+  Muster::Findings findings = co_await muster_.call(std::move(suspects));
+  for (int made = 1; made < kMostDiagnoses; ++made) {
+    Diagnosis diagnosis = co_await judge(std::move(findings), /*calls_absent=*/true);
+    if (!diagnosis.stuck.empty() && !diagnosis.has_latecomers) {
+      diagnosis.has_latecomers = co_await muster_.wait_for_the_live(diagnosis.findings.round);
+    }
+    if (diagnosis.stuck.empty() || !diagnosis.has_latecomers) {
+      co_return diagnosis;
+    }
+    findings = co_await muster_.resume(diagnosis.findings.round);
+  }
+  co_return co_await judge(std::move(findings), /*calls_absent=*/false);
+}
+
+Task<ForcedRecovery::Diagnosis> ForcedRecovery::judge(Muster::Findings found, bool calls_absent) {
+  Diagnosis diagnosis{.findings = std::move(found)};
   const Muster::Findings& findings = diagnosis.findings;
-  if (findings.silent) {
+  if (findings.silent || findings.unserved.empty()) {
     co_return diagnosis;
   }
   std::vector<Muster::Known> ranges;
@@ -238,11 +263,16 @@ Task<ForcedRecovery::Diagnosis> ForcedRecovery::examine(std::vector<Range> suspe
     divide(part, findings, ranges);
   }
   std::vector<Task<bool>> verdicts;
-  verdicts.reserve(ranges.size());
+  verdicts.reserve(ranges.size() + 1);
   for (const Muster::Known& range : ranges) {
     verdicts.push_back(is_stuck(range, &findings.present));
   }
+  // The surveys wait for the dead as long.
+  if (calls_absent) {
+    verdicts.push_back(muster_.call_absent(findings.round));
+  }
   const std::vector<bool> are_stuck = co_await when_all(context_.clock(), std::move(verdicts));
+  diagnosis.has_latecomers = calls_absent && are_stuck.back();
   for (size_t i = 0; i < ranges.size(); ++i) {
     if (are_stuck[i]) {
       diagnosis.stuck.push_back(ranges[i].config);
@@ -297,7 +327,7 @@ Task<Recovery> ForcedRecovery::run() {
   if (std::optional<Recovery> refusal = check_for_unread_disk(lineage, findings.present, began)) {
     co_return *refusal;
   }
-  Recovery recovery;
+  Recovery recovery{.answered = findings.present.size(), .absent = findings.absent};
   std::ranges::transform(stuck, std::back_inserter(recovery.rebuilt), &Config::range);
   const double stuck_share = share_of(recovery.rebuilt);
   const uint64_t new_root = stuck_share >= kShareForANewRoot ? findings.root : 0;
@@ -321,8 +351,9 @@ Task<Recovery> ForcedRecovery::run() {
         "the network goes on with the {} peers that answered. Any other peer or client needs `mosaic peer --rejoin`",
         findings.present.size()));
   }
+  const Era era = next_era(stuck, findings);
   for (const Config& config : stuck) {
-    rebuild(config, findings);
+    rebuild(config, era, findings);
   }
   if (const std::optional<Address> silent = co_await muster_.recall(needed, new_root)) {
     recovery.failure = fmt::format(
@@ -335,6 +366,7 @@ Task<Recovery> ForcedRecovery::run() {
 }
 
 void ForcedRecovery::tick() {
+  muster_.note_highest_era();
   if (replicas_.lineage().may_decline() && declining_.size() == 0) {
     declining_.spawn(decline_unless_stuck());
   }

@@ -24,15 +24,18 @@ class ForcedRecovery {
     std::vector<Config> stuck{};
     // The copies that were found may not have all that those ranges saved.
     bool may_lack_writes = false;
+    // A peer has answered since the findings were made.
+    bool has_latecomers = false;
   };
 
   Task<Diagnosis> diagnose();
   // See Muster::call.
   Task<Diagnosis> examine(std::vector<Range> suspects);
+  Task<Diagnosis> judge(Muster::Findings found, bool calls_absent);
   // Cuts `part` into ranges, each with the newest that is known of it. That has no members if nothing is.
   void divide(Range part, const Muster::Findings& findings, std::vector<Muster::Known>& ranges) const;
   Task<bool> is_stuck(Muster::Known range, const std::vector<PeerInfo>* present);
-  void rebuild(const Config& config, const Muster::Findings& findings);
+  void rebuild(const Config& config, Era era, const Muster::Findings& findings);
   Task<bool> has_quorum(Config config);
   Task<> decline_unless_stuck();
 

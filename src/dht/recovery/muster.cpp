@@ -13,6 +13,9 @@ namespace {
 constexpr Duration kTimeout = 3s;
 // So a promise that outlasts a call in vain was given after that call began.
 static_assert(kTrustedLease < kTimeout);
+constexpr Duration kGapBetweenCalls = 1s;
+// After a large loss the dead stay listed as live too, so most recoveries wait this long.
+constexpr Duration kSilenceOfTheLive = 12s;
 // Enough for a restart.
 constexpr Duration kTimeoutOnceHeard = 15s;
 static_assert(kTimeoutOnceHeard < Lineage::kInvitationsLast);
@@ -28,6 +31,7 @@ constexpr int kMostPasses = 4;
 // It leaves room for millions of recoveries that each outbid the last.
 constexpr uint64_t kRootsToDrawFrom = uint64_t{1} << 40;
 constexpr int kMaxRangesInMessage = 4096;
+constexpr std::string_view kEraNote = "highest-era";
 
 void add_unserved(Range part, const std::set<Range>& served, std::vector<Range>& unserved) {
   const auto inside = served.lower_bound(part);
@@ -114,6 +118,38 @@ std::map<PeerId, PeerInfo> promising_voters(const Replicas& replicas, Time now) 
   return voters;
 }
 
+// Calls to the dead use up the account that pays for resends. So this starts further calls, which it need not pay for.
+Task<std::optional<wire::MusterReply>> keep_calling(Context* context, transport::Contact contact, std::string question,
+                                                    Duration timeout) {
+  const Time until = context->now() + timeout;
+  const Promise<std::optional<transport::Reply>> ended(context->clock());
+  std::vector<transport::Rpc::Call> calls;
+  Timer next_call(context->clock());
+  const std::function<void()> call = [&] {
+    const transport::CallOptions options{.timeout = std::max(until - context->now(), Duration()),
+                                         .resend = calls.empty() && timeout > kGapBetweenCalls};
+    calls.push_back(
+        context->rpc.start(contact, method::kMuster, question, options,
+                           [ended](std::optional<transport::Reply> reply) { ended.set(std::move(reply)); }));
+    if (options.timeout > kGapBetweenCalls) {
+      next_call.set(context->now() + kGapBetweenCalls, call);
+    }
+  };
+  call();
+  const std::optional<transport::Reply> reply = co_await ended.future();
+  if (wire::MusterReply answer; reply && answer.ParseFromString(reply->body)) {
+    co_return answer;
+  }
+  co_return std::nullopt;
+}
+
+// After a restart of all, gossip may take minutes to hit on the few of these that are alive.
+std::vector<Address> addresses_to_knock_at(const Context& context) {
+  std::vector<Address> addresses = context.options.contacts;
+  std::ranges::transform(context.directory.remembered_peers(), std::back_inserter(addresses), &PeerInfo::address);
+  return addresses;
+}
+
 }  // namespace
 
 struct Muster::Round {
@@ -130,14 +166,27 @@ struct Muster::Round {
     });
   }
 
+  void pose_first_question(Duration patience) {
+    question.Clear();
+    question.set_wants_addresses(suspects.empty());
+    timeout = patience;
+  }
+
+  Time began;
   std::vector<Range> suspects;
   std::vector<PeerInfo> sample;
   wire::Muster question;
   Duration timeout = kTimeout;
   std::set<Address> asked;
+  // Those of `asked` that have never answered.
+  std::map<Address, transport::Contact> absent;
+  // For those that were listed as live when they were first asked.
+  std::map<Address, Time> awaited_until;
+  std::set<Address> remembered;
   std::map<PeerId, PeerInfo> present;
   std::set<PeerId> finished;
   uint64_t highest_root = 0;
+  Era highest_era = 0;
   std::map<PeerId, Report> reports;
   std::map<Range, Known> known;
   std::map<Range, std::map<uint64_t, Copies>> copies;
@@ -157,6 +206,9 @@ Muster::Copies Muster::Findings::copies_of(const Config& config) const {
 }
 
 Muster::Muster(Context& context, Replicas& replicas) : context_(context), replicas_(replicas) {
+  if (const auto note = context.store.notes().find(kEraNote); note != context.store.notes().end()) {
+    highest_era_ = ByteReader(note->second).read<Era>();
+  }
   context_.rpc.serve(method::kMuster, [this](const transport::Request& request) {
     if (wire::Muster question; !context_.options.client_only && question.ParseFromString(request.body)) {
       std::string reply = answer(question).SerializeAsString();
@@ -167,6 +219,15 @@ Muster::Muster(Context& context, Replicas& replicas) : context_(context), replic
       }
     }
   });
+}
+
+void Muster::note_highest_era() {
+  if (const Era heard = context_.directory.routes().highest_era(); heard > highest_era_) {
+    highest_era_ = heard;
+    context_.store.put_note(kEraNote, bytes_of(highest_era_));
+    // A spare has no other cause to sync.
+    std::ignore = context_.store.sync();
+  }
 }
 
 Task<> Muster::reply_once_durable(transport::Request request, std::string reply) {
@@ -186,6 +247,13 @@ wire::MusterReply Muster::answer(const wire::Muster& question) {
   reply.set_network_clock(context_.network_clock.seconds());
   reply.set_highest_root(replicas_.lineage().highest_recovery_root());
   *reply.mutable_peer() = to_wire(context_.self);
+  note_highest_era();
+  reply.set_highest_era(highest_era_);
+  if (question.from() == 0 && question.wants_addresses()) {
+    for (const Address address : addresses_to_knock_at(context_)) {
+      reply.add_addresses(address.packed());
+    }
+  }
   if (question.from() == 0) {
     for (const auto& [id, voter] : promising_voters(replicas_, context_.now())) {
       *reply.add_heard() = to_wire(voter);
@@ -250,6 +318,9 @@ std::vector<transport::Contact> Muster::not_yet_asked(const Round& round) const 
     for (const Round::Report& report : round.reports | std::views::values) {
       std::ranges::for_each(report.heard, add);
     }
+    for (const Address address : round.remembered) {
+      add({.address = address});
+    }
   }
   std::ranges::for_each(round.known | std::views::values, add_named, &Known::config);
   std::vector<transport::Contact> found;
@@ -261,9 +332,21 @@ Task<> Muster::ask(transport::Contact contact, Round* round) {
   wire::Muster question = round->question;
   question.set_network_clock(context_.network_clock.seconds());
   const Duration timeout = round->timeout;
-  while (const auto reply = co_await context_.rpc.ask<wire::MusterReply>(contact, method::kMuster, question, timeout)) {
+  if (round->asked.insert(contact.address).second) {
+    round->absent[contact.address] = contact;
+    if (const std::optional<PeerInfo> live = context_.directory.peers().at_address(contact.address)) {
+      const Duration silence = context_.neighbours.unanswered_for(live->incarnation, context_.now());
+      round->awaited_until[contact.address] = round->began + kSilenceOfTheLive - silence;
+    }
+  }
+  while (const auto reply = co_await keep_calling(&context_, contact, question.SerializeAsString(), timeout)) {
     const PeerInfo peer = from_wire(reply->peer());
     round->present[peer.id] = peer;
+    round->absent.erase(contact.address);
+    round->awaited_until.erase(contact.address);
+    std::ranges::transform(reply->addresses(), std::inserter(round->remembered, round->remembered.end()),
+                           &Address::unpack);
+    round->highest_era = std::max(round->highest_era, static_cast<Era>(reply->highest_era()));
     context_.network_clock.hear(reply->network_clock());
     round->highest_root = std::max(round->highest_root, reply->highest_root());
     Round::Report& report = round->reports[peer.id];
@@ -332,6 +415,7 @@ Task<Muster::Findings> Muster::ask_for_unserved(Round* round) {
   if (findings.unserved.empty()) {
     co_return findings;
   }
+  round->question.Clear();
   double share = 0;
   for (const Range part : findings.unserved) {
     share += share_of_ring(part);
@@ -357,41 +441,73 @@ Task<Muster::Findings> Muster::ask_for_unserved(Round* round) {
     }
   }
   findings.root = round->highest_root + 1 + context_.runtime.random.below(kRootsToDrawFrom);
+  std::ranges::copy(round->absent | std::views::keys, std::back_inserter(findings.absent));
+  findings.highest_era = round->highest_era;
   findings.known = round->known;
   findings.copies = round->copies;
   co_return findings;
 }
 
-// A peer that has just started knows only the peers of its last run, and hears of the others meanwhile.
 Task<Muster::Findings> Muster::call(std::vector<Range> suspects) {
-  Round round;
-  round.suspects = std::move(suspects);
-  if (!round.suspects.empty()) {
-    round.sample = context_.directory.random_peers(kSampled);
+  auto round = std::make_shared<Round>();
+  round->began = context_.now();
+  round->suspects = std::move(suspects);
+  if (!round->suspects.empty()) {
+    round->sample = context_.directory.random_peers(kSampled);
   }
+  std::ranges::copy(addresses_to_knock_at(context_), std::inserter(round->remembered, round->remembered.end()));
+  return resume(std::move(round));
+}
+
+// A peer that has just started knows only the peers of its last run, and hears of the others meanwhile.
+Task<Muster::Findings> Muster::resume(std::shared_ptr<Round> round) {
   Findings findings;
   for (int pass = 0; pass < kMostPasses && !findings.silent; ++pass) {
-    std::vector<transport::Contact> contacts = not_yet_asked(round);
-    if (contacts.empty()) {
+    std::vector<transport::Contact> contacts = not_yet_asked(*round);
+    if (contacts.empty() && pass > 0) {
       break;
     }
-    std::ranges::transform(contacts, std::inserter(round.asked, round.asked.end()), &transport::Contact::address);
-    round.question.Clear();
-    round.timeout = kTimeout;
+    round->pose_first_question(kTimeout);
     const Time began = context_.now();
-    co_await ask_all(std::move(contacts), &round);
+    co_await ask_all(std::move(contacts), round.get());
     // The first answers may have rested on promises of the peers that have kept it waiting.
     std::vector<transport::Contact> in_doubt;
-    for (const auto& [id, peer] : round.present) {
-      if (context_.now() - began >= kTrustedLease && round.hears_an_absent_peer(id)) {
-        round.reports[id].served.clear();
+    for (const auto& [id, peer] : round->present) {
+      if (context_.now() - began >= kTrustedLease && round->hears_an_absent_peer(id)) {
+        round->reports[id].served.clear();
         in_doubt.push_back(peer.contact());
       }
     }
-    co_await ask_all(std::move(in_doubt), &round);
-    findings = co_await ask_for_unserved(&round);
+    co_await ask_all(std::move(in_doubt), round.get());
+    findings = co_await ask_for_unserved(round.get());
   }
+  findings.round = std::move(round);
   co_return findings;
+}
+
+Task<bool> Muster::call_absent_while(Round* round, std::function<bool()> goes_on) {
+  const size_t present_before = round->present.size();
+  round->pose_first_question(kGapBetweenCalls);
+  while (goes_on()) {
+    std::vector<transport::Contact> contacts = not_yet_asked(*round);
+    std::ranges::copy(round->absent | std::views::values, std::back_inserter(contacts));
+    if (contacts.empty()) {
+      break;
+    }
+    co_await ask_all(std::move(contacts), round);
+  }
+  co_return round->present.size() > present_before;
+}
+
+Task<bool> Muster::call_absent(std::shared_ptr<Round> round) {
+  const Time until = context_.now() + kTimeout;
+  co_return co_await call_absent_while(round.get(), [&] { return context_.now() < until; });
+}
+
+Task<bool> Muster::wait_for_the_live(std::shared_ptr<Round> round) {
+  const auto is_ahead = [this](Time time) { return context_.now() < time; };
+  co_return co_await call_absent_while(
+      round.get(), [&] { return std::ranges::any_of(round->awaited_until | std::views::values, is_ahead); });
 }
 
 }  // namespace mosaic::dht

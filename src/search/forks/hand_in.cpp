@@ -15,7 +15,21 @@ using Kind = SetAsideFile::Kind;
 constexpr size_t kItemsAtOnce = 16;
 constexpr Duration kTimeToAbsorb = 20s;
 constexpr Duration kRetryPause = 1s;
-constexpr Duration kPauseWithoutRoom = 10s;
+constexpr Duration kPauseForTheDisk = 10s;
+
+struct Opened {
+  // Null without an error if the file has been deleted.
+  std::shared_ptr<const MappedFile> file{};
+  std::optional<std::string> error{};
+};
+
+Opened open_file(Disk& disk, const std::string& name) {
+  try {
+    return {.file = disk.map(name)};
+  } catch (const UnreadableFile& error) {
+    return {.error = error.what()};
+  }
+}
 
 }  // namespace
 
@@ -30,12 +44,14 @@ HandIn::HandIn(Runtime& runtime, dht::Dht& dht, storage::DiskStore& store, Resto
       review_soon_(runtime.clock) {
   for (const std::string& name : runtime.disk.list()) {
     if (const std::optional<SetAsideFile> file = SetAsideFile::named(name)) {
+      // Better a start that fails than one that keeps all searches partial.
+      std::ignore = runtime.disk.map(name);
       files_.insert(*file);
     }
   }
   const auto review_soon = [this] { review_soon_.set(runtime_.clock.now(), [this] { review(); }); };
   dht.overruled_copies().on_added(review_soon);
-  dht.stay_while([this] { return is_pending(); });
+  dht.stay_while([this] { return is_pending(); }, [this] { return damage(); });
   if (is_pending()) {
     review_soon();
   }
@@ -43,10 +59,20 @@ HandIn::HandIn(Runtime& runtime, dht::Dht& dht, storage::DiskStore& store, Resto
 
 HandIn::~HandIn() {
   dht_.overruled_copies().on_added(nullptr);
-  dht_.stay_while([] { return false; });
+  dht_.stay_while([] { return false; }, [] { return std::nullopt; });
 }
 
 bool HandIn::is_pending() const { return !files_.empty() || !dht_.overruled_copies().all().empty(); }
+
+std::optional<std::string> HandIn::damage() const {
+  if (flaws_.empty()) {
+    return std::nullopt;
+  }
+  return fmt::format(
+      "In this peer's folder, {} {}, so the network may lack some of its records. Put a sound copy in its place and "
+      "restart the peer, or delete the file to give them up.",
+      flaws_.begin()->first, flaws_.begin()->second);
+}
 
 void HandIn::review() {
   std::set<dht::Range> owed = dht_.overruled_copies().all();
@@ -77,7 +103,7 @@ Task<> HandIn::set_aside_overruled_copies() {
       runtime_.log.warn(fmt::format(
           "range {}: rebuilt without this peer, whose copy cannot be handed in until the disk works and has room",
           piece.text()));
-      co_await Sleep(runtime_.clock, kPauseWithoutRoom);
+      co_await Sleep(runtime_.clock, kPauseForTheDisk);
     }
   }
 }
@@ -106,8 +132,14 @@ std::optional<SetAsideFile> HandIn::next_file(Kind kind) const {
 
 Task<> HandIn::hand_in_files(Kind kind) {
   while (const std::optional<SetAsideFile> file = next_file(kind)) {
-    std::optional<std::string> flaw = "cannot be read";
-    if (const std::shared_ptr<const MappedFile> mapped = runtime_.disk.map_if_readable(file->name())) {
+    const Opened opened = open_file(runtime_.disk, file->name());
+    if (opened.error) {
+      runtime_.log.warn("a hand-in has to wait: " + *opened.error);
+      co_await Sleep(runtime_.clock, kPauseForTheDisk);
+      continue;
+    }
+    std::optional<std::string> flaw;
+    if (const std::shared_ptr<const MappedFile>& mapped = opened.file) {
       Task<std::optional<std::string>> handing_in =
           kind == Kind::records ? hand_in_records(mapped->bytes()) : hand_in_traces(mapped->bytes());
       flaw = co_await handing_in;
@@ -115,12 +147,25 @@ Task<> HandIn::hand_in_files(Kind kind) {
     if (flaw) {
       runtime_.log.warn(fmt::format("{} {}. It stays, and each start hands in what can be read until you delete it",
                                     file->name(), *flaw));
+      if (kind == Kind::records) {
+        flaws_[file->name()] = *flaw;
+        watching_.spawn(forget_flaw_once_deleted(file->name()));
+      }
     } else {
       runtime_.disk.remove(file->name());
     }
     files_.erase(*file);
     review();
   }
+}
+
+Task<> HandIn::forget_flaw_once_deleted(std::string name) {
+  for (bool is_there = true; is_there;) {
+    co_await Sleep(runtime_.clock, kRetryPause);
+    const Opened opened = open_file(runtime_.disk, name);
+    is_there = opened.file || opened.error;
+  }
+  flaws_.erase(name);
 }
 
 Task<std::optional<std::string>> HandIn::hand_in_records(std::string_view file) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "search/archive/restorer.h"
@@ -14,11 +15,14 @@ namespace mosaic::search {
 // every step may be repeated, so a crash costs only time.
 class HandIn {
  public:
+  // Throws UnreadableFile.
   HandIn(Runtime& runtime, dht::Dht& dht, storage::DiskStore& store, Restorer& restorer, Traces& traces,
          HandInNotices& notices);
   ~HandIn();
 
   bool is_pending() const;
+  // For the operator, while the folder has a file of records of which only a part could be handed in.
+  std::optional<std::string> damage() const;
 
  private:
   void review();
@@ -26,6 +30,7 @@ class HandIn {
   Task<bool> set_aside_and_drop(dht::Range piece);
   std::optional<SetAsideFile> next_file(SetAsideFile::Kind kind) const;
   Task<> hand_in_files(SetAsideFile::Kind kind);
+  Task<> forget_flaw_once_deleted(std::string name);
   // These return what is wrong with the file, if anything is.
   Task<std::optional<std::string>> hand_in_records(std::string_view file);
   Task<std::optional<std::string>> hand_in_traces(std::string_view file);
@@ -38,6 +43,8 @@ class HandIn {
   Traces& traces_;
   HandInNotices& notices_;
   std::set<SetAsideFile> files_;
+  // By the files' names. They are no longer announced, since waiting would bring no more of them.
+  std::map<std::string, std::string> flaws_;
   // That can last, so the copy then counts as still away, and only its own range mends.
   bool lacks_room_ = false;
   Timer review_soon_;
@@ -45,6 +52,7 @@ class HandIn {
   // Traces wait for their range's repair, and records must not wait for that.
   TaskScope handing_in_records_;
   TaskScope handing_in_traces_;
+  TaskScope watching_;
 };
 
 }  // namespace mosaic::search

@@ -3,6 +3,8 @@
 #include "dht/common_wire.h"
 #include "dht/consensus/lineage.h"
 #include "dht/context.h"
+#include "dht/era.h"
+#include "dht/routing_methods.h"
 #include "tests/dht/replication/test_network.h"
 
 namespace mosaic::dht::testing {
@@ -378,6 +380,127 @@ TEST(ForcedRecovery, JustAfterTheDeathsRebuildsTheRangesWhoseLeasesWereStillRunn
   network.add();
   network.settle(120s);
   network.expect_nothing_lost();
+}
+
+// Two of seven peers survive a power cut, and one of them misses the recovery's first seconds.
+class BrieflySilentSurvivor : public ::testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Milliseconds, BrieflySilentSurvivor, ::testing::Values(3500, 10'000));
+
+TEST_P(BrieflySilentSurvivor, IsNotShutOut) {
+  TestNetwork network(7);
+  network.put_many(100);
+  TestPeer& recoverer = network.peers[0];
+  TestPeer& other = network.peers[6];
+  other.kill();
+  network.world.run_for(60s);
+  std::ranges::for_each(network.live(), &TestPeer::kill);
+  recoverer.start();
+  other.start();
+  network.world.run_for(60s);
+  give_up_what_no_live_disk_has(network);
+  network.world.fabric().isolate(other.host.address());
+  Timer healing(network.world.clock());
+  healing.set(network.world.clock().now() + (GetParam() * 1ms), [&] { network.world.fabric().heal(); });
+
+  const Recovery recovery = network.world.run(recoverer.dht().force_recovery());
+  ASSERT_EQ(recovery.failure, std::nullopt);
+  ASSERT_EQ(other.dht().lineage().root(), recoverer.dht().lineage().root());
+  EXPECT_EQ(recovery.answered, 2);
+  EXPECT_EQ(recovery.absent.size(), 5);
+  network.add();
+  network.settle();
+  network.expect_nothing_lost();
+}
+
+TEST(ForcedRecovery, CallsASurvivorThatItOnlyRemembers) {
+  TestNetwork network(32);
+  network.put_many(100);
+  network.world.run_for(60s);
+  TestPeer& recoverer = network.peers[0];
+  const auto shares_a_range = [&](const TestPeer& peer) {
+    return std::ranges::any_of(peer.dht().status().ranges, [&](const RangeStatus& one) {
+      return recoverer.dht().holding(one.range.first).has_value();
+    });
+  };
+  const auto other = std::ranges::find_if_not(network.peers, shares_a_range);
+  ASSERT_NE(other, network.peers.end());
+  std::ranges::for_each(network.live(), &TestPeer::kill);
+  recoverer.start();
+  other->start();
+  // Gossip could bring them together by chance.
+  for (const TestPeer* peer : network.live()) {
+    for (const transport::Method news : {kNewsMethod, kFetchMethod}) {
+      peer->running->rpc.serve(news, [](const transport::Request& /*ignored*/) {});
+    }
+  }
+  give_up_what_no_live_disk_has(network);
+
+  ASSERT_EQ(network.world.run(recoverer.dht().force_recovery()).failure, std::nullopt);
+  ASSERT_EQ(other->dht().lineage().root(), recoverer.dht().lineage().root());
+  for (TestPeer* peer : network.live()) {
+    peer->kill();
+    peer->start();
+  }
+  network.add();
+  network.settle(120s);
+  network.expect_nothing_lost();
+}
+
+TEST(ForcedRecovery, AfterAPowerCutStartsALaterEraThanTheLastOneDid) {
+  TestNetwork network(4);
+  std::ranges::for_each(network.peers | std::views::drop(2), &TestPeer::kill);
+  ASSERT_EQ(network.world.run(network.peers[0].dht().force_recovery()).rebuilt.size(), 16);
+  for (int added = 0; added < 5; ++added) {
+    network.add();
+  }
+  network.world.run_for(2min);
+  TestPeer& newest = network.add();
+  network.holders(kKey).front()->kill();
+  ASSERT_TRUE(network.world.run_until([&] { return !newest.dht().status().ranges.empty(); }, 2min));
+  network.world.run(newest.running->store.sync());
+  ASSERT_LT(newest.dht().status().ranges.size(), 16);
+  std::ranges::for_each(network.live(), &TestPeer::kill);
+  newest.start();
+
+  const Recovery recovery = network.world.run(newest.dht().force_recovery());
+  ASSERT_FALSE(recovery.rebuilt.empty());
+  for (const Range range : recovery.rebuilt) {
+    EXPECT_EQ(era_of(newest.dht().holding(range.first).value_or(Holding()).epoch), 2) << range.text();
+  }
+}
+
+TEST(ForcedRecovery, OverrulesADiskAtWhoseAddressAnEmptyFolderHasStoodIn) {
+  TestNetwork network(30);
+  const std::vector<TestPeer*> holders = network.holders(kKey);
+  TestPeer& back = *holders.front();
+  ASSERT_TRUE(network.put(back, kKey, "unread"));
+  std::ranges::for_each(holders, &TestPeer::kill);
+  const MemoryStore::Contents disk = std::exchange(back.disk, {});
+  back.options.contacts = {network.live().front()->host.address()};
+  back.start();
+  network.world.run_for(15s);
+  ASSERT_EQ(network.world.run(back.dht().force_recovery()).failure, std::nullopt);
+  network.settle(120s);
+  ASSERT_EQ(std::ranges::count(network.holders(kKey), &back), 1);
+
+  back.kill();
+  back.disk = disk;
+  back.start();
+  EXPECT_TRUE(network.world.run_until(
+      [&] { return back.dht().overruled_copies().overlap(Range::around(kKey, Range::kMaxDepth)); }, 20s));
+  network.settle(120s);
+}
+
+// As it does if it hears of a recovery on its way out.
+TEST(LeavingAlone, FailsIfThePeerComesToOweDataMeanwhile) {
+  TestNetwork network(6);
+  TestPeer& leaver = network.peers.back();
+  const Time began = network.world.now();
+  bool is_handed_in = false;
+  leaver.dht().stay_while([&] { return network.world.now() > began && !is_handed_in; }, [] { return std::nullopt; });
+  EXPECT_NE(network.world.run(leaver.dht().leave(leaver.host.clock().now() + 1min)), std::nullopt);
+  is_handed_in = true;
+  EXPECT_EQ(network.world.run(leaver.dht().leave(leaver.host.clock().now() + 1min)), std::nullopt);
 }
 
 // The number of peers, and how many of the others the recovering one reaches.

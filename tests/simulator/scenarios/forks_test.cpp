@@ -459,6 +459,10 @@ class StalledRejoin : public ::testing::Test {
 
   void TearDown() override { EXPECT_EQ(simulation.checker.violation(), std::nullopt); }
 
+  static bool is_set_aside(const std::string& name) { return name.starts_with("set-aside"); }
+  std::optional<std::string> leave() {
+    return simulation.world.run(loner->node->dht().leave(loner->host.clock().now() + 1min));
+  }
   Answer search() { return simulation.world.run(simulation.users.search_for_copy(*asked, *not_held)); }
   Answer get(const Image& image) { return simulation.world.run(simulation.users.get(*asked, image)); }
 
@@ -479,6 +483,41 @@ TEST_F(StalledRejoin, MakesAllSearchesPartialButOnlyItsOwnRecordsBusy) {
   simulation.require_settling();
   EXPECT_EQ(search(), Answer::complete);
   EXPECT_EQ(get(*held), Answer::complete);
+}
+
+TEST_F(StalledRejoin, OwesAFileUntilItCanBeRead) {
+  cluster.crash(*loner);
+  cluster.start(*loner);
+  loner->host.disk().set_unreadable(is_set_aside);
+  simulation.censor.allow_all();
+  simulation.run_for(1min);
+  EXPECT_EQ(search(), Answer::partial);
+  EXPECT_NE(leave(), std::nullopt);
+  loner->host.disk().set_unreadable(nullptr);
+  simulation.run_for(30s);
+  EXPECT_TRUE(std::ranges::none_of(loner->host.disk().list(), is_set_aside));
+  EXPECT_EQ(leave(), std::nullopt);
+}
+
+TEST_F(StalledRejoin, DoesNotStartBesideAnUnreadableFile) {
+  cluster.crash(*loner);
+  loner->host.disk().set_unreadable(is_set_aside);
+  const search::NodeOptions options{
+      .secret = Cluster::kSecret, .address = loner->host.address(), .store = ClusterOptions().store};
+  EXPECT_THROW(search::Node(loner->host.runtime(), options), UnreadableFile);
+}
+
+TEST_F(StalledRejoin, RefusesToLeaveUntilADamagedFileIsDeleted) {
+  cluster.crash(*loner);
+  const std::vector<std::string> names = loner->host.disk().list();
+  const std::string damaged = *std::ranges::find_if(names, is_set_aside);
+  loner->host.disk().damage(damaged, 0);
+  cluster.start(*loner);
+  simulation.censor.allow_all();
+  EXPECT_NE(leave().value_or("").find(damaged), std::string::npos);
+  loner->host.disk().remove(damaged);
+  simulation.run_for(2s);
+  EXPECT_EQ(leave(), std::nullopt);
 }
 
 TEST_F(StalledRejoin, OfAClientIsAnnouncedByOthersUntilItDies) {
