@@ -96,6 +96,35 @@ def test_a_doubt_about_a_url_is_settled_by_its_advice(peer, client, scan, site):
     assert client.search("www/1.tif").results[0].listings[0].title == "1"
 
 
+def test_one_placeholder_does_not_replace_several_pictures(peer, client, scan, site):
+    urls = [f"{site.url}/{number}.tif" for number in (1, 2, 3)]
+    command = ("--replace", *manifest(*urls))
+    peer.run("publish", *command)
+    before = set(client.listings())
+    scan("www/1.tif", 9), scan("www/2.tif", 9)
+    assert "may be a placeholder" in peer.run("publish", *command, check=False).stderr
+    assert set(client.listings()) == before
+    settle(peer, dict.fromkeys(urls[:2], YES), *command)
+    assert len(client.search("www/1.tif").results[0].listings) == 2
+
+
+def test_a_picture_that_is_back_after_a_placeholder_is_not_skipped(peer, client, scan, site):
+    command = ("--replace", *manifest(f"{site.url}/1.tif", f"{site.url}/2.tif"))
+    peer.run("publish", *command)
+    scan("www/1.tif", 9)
+    peer.run("publish", *command)
+    scan("www/1.tif", 1)
+    settle(peer, {f"{site.url}/1.tif": YES}, *command)
+    assert titles(client) == ["1", "2"] and client.search("www/1.tif").results[0].match == "identical"
+
+
+def test_a_row_that_a_line_break_has_cut_is_not_used(peer, client, site):
+    for title, exit_code in (("Harbour at night", 0), ("Harbour\nat night", 1)):
+        Path("m.csv").write_text(f"file,title,rights\n{site.url}/1.tif,{title},InC\n{site.url}/2.tif,Mill,CC0\n")
+        assert peer.run("publish", "--manifest", "m.csv", "--delete", check=False).returncode == exit_code
+        assert titles(client) == ["Harbour at night", "Mill"]
+
+
 def test_no_password_or_signature_is_published_and_no_local_file_is_fetched(peer, client, site):
     peer.run("publish", site.url.replace("//", "//ann:secret@") + "/1.tif?signature=secret")
     (listing,) = client.listings()

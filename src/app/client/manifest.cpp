@@ -428,11 +428,10 @@ ManifestMatch match_manifest(const Manifest& manifest, const fs::path& manifest_
   const auto problem = [&](const ManifestRow& row, const std::string& text) {
     match.problems.push_back(fmt::format("line {}: {}", row.line, text));
   };
-  std::set<size_t> unused_lines;
   const auto lacks_file = [&](const ManifestRow& row, const std::string& text) {
     problem(row, text);
     for (const size_t line : row.may_belong_to) {
-      unused_lines.insert(line);
+      match.unused_lines.insert(line);
       match.problems.push_back(fmt::format(
           "lines {} and {} may be one row, so neither was used; quote a cell that holds a line break, correct the "
           "file's name, or delete a line that is no row",
@@ -484,14 +483,14 @@ ManifestMatch match_manifest(const Manifest& manifest, const fs::path& manifest_
       if (other != nullptr && other->label != chosen->label) {
         problem(*other, contradiction(*chosen, *other, !is_tie));
         if (is_tie) {
-          unused_lines.insert(chosen->line);
+          match.unused_lines.insert(chosen->line);
         }
       }
     }
   }
   std::ranges::replace_if(
-      match.row_of_file, [&](const ManifestRow* row) { return row != nullptr && unused_lines.contains(row->line); },
-      nullptr);
+      match.row_of_file,
+      [&](const ManifestRow* row) { return row != nullptr && match.unused_lines.contains(row->line); }, nullptr);
   return match;
 }
 

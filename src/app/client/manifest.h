@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -42,6 +43,8 @@ struct ManifestMatch {
   std::vector<const ManifestRow*> row_of_file;
   // Each names the line of a row that fits no file or several, or contradicts another row.
   std::vector<std::string> problems;
+  // Those that the problems call unused. They may be lines of rows that were not given to be matched.
+  std::set<size_t> unused_lines;
 };
 
 // A row names a file by its name in the folder being published, by its path from `manifest_folder`, by that name after

@@ -58,8 +58,8 @@ TEST(SyncHistories, RandomOnesKeepEveryPromise) {
     }
     doubts.insert(world.doubts_seen().begin(), world.doubts_seen().end());
   }
-  // All but the two about a manifest's columns.
-  EXPECT_EQ(doubts.size(), 11);
+  // The model has no manifest's columns and no URLs.
+  EXPECT_EQ(doubts.size(), 12);
 }
 
 // The last action is a sync.

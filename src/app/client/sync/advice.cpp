@@ -66,6 +66,10 @@ class Advice {
         message_ += ". If so, put the sound file back";
         offer(fmt::format("it is sound{}", all_pages), alone() + " --force");
         break;
+      case Kind::placeholder:
+      case Kind::replaced_by_other_picture:
+        offer("it is the right picture", alone());
+        break;
       case Kind::removed_twin:
         message_ += ". If it is the removed one, take it out of the folder or settle the other";
         offer(fmt::format("it is the one that you kept{}", all_pages), alone(nullptr, false));
@@ -246,6 +250,10 @@ std::string reason_for(const Doubt& doubt) {
   switch (doubt.kind) {
     case Kind::damaged:
       return "the file shows another picture in just as many bytes, and may be damaged";
+    case Kind::placeholder:
+      return "its picture takes the place of several different ones, and may be a placeholder";
+    case Kind::replaced_by_other_picture:
+      return "its earlier picture is back, and what replaced that may have been a placeholder";
     case Kind::removed_twin:
       return "you removed one listing of this picture and kept another, and this file may be either";
     case Kind::removed_elsewhere:

@@ -128,6 +128,32 @@ class FileListing {
     }
   }
 
+  // The pictures that the file has had, and of which neither the page nor any other file shows a trace.
+  Entries displaced_by(const Page& page, const File& file) const {
+    return those(now_.holdings.named(now_.name_of(file)), [&](const Entry& entry) {
+      return entry.note && entry.was_listed() && may_be_earlier_image(entry, file) && !is_held(entry) &&
+             !now_.is_like(file, page, entry);
+    });
+  }
+
+  bool replaces_unasked() const { return now_.run.replace && !now_.run.is_vouched_for() && !earlier_.empty(); }
+
+  // A server in trouble may answer every URL with one picture.
+  void require_no_placeholder(const Page& page) const {
+    if (!replaces_unasked() || file_.pages.size() > 1 || now_.holders_of(page.id).size() < 2) {
+      return;
+    }
+    for (const Entry* own : those(displaced_by(page, file_), &Entry::is_live)) {
+      const auto has_lost_another = [&](const File* other) {
+        return now_.name_of(*other) != name_ && other->pages.size() == 1 &&
+               any(displaced_by(page, *other), [&](const Entry& lost) { return lost.key.image != own->key.image; });
+      };
+      if (std::ranges::any_of(now_.holders_of(page.id), has_lost_another)) {
+        throw Doubt{.kind = Kind::placeholder, .other = own->key};
+      }
+    }
+  }
+
   void list(const Page& page) {
     const Key key{name_, page.id};
     const Entry& own = now_.holdings.at(key);
@@ -139,6 +165,7 @@ class FileListing {
       note_removal(page, entries);
       return;
     }
+    require_no_placeholder(page);
     const bool is_settled = own.live && is_ours(own);
     const Entries deleted = own.live || !sources.empty() ? Entries() : deleted_listings_of(page, entries);
     const Listing listing = listing_for(page, entries, is_settled ? moving(sources) : sources, deleted);
@@ -233,6 +260,11 @@ class FileListing {
     const auto was_replaced_here = [&](const Entry& entry) {
       return has_this_name(entry) && !was_deleted(entry) && moving({&entry}).empty();
     };
+    // A placeholder at a single URL passes for a correction, and shows itself only now.
+    if (file_.is_remote && removed.empty() && any(entries, was_replaced_here) && replaces_unasked() &&
+        !any(earlier_, [&](const Entry& entry) { return now_.has_page_like(file_, entry); })) {
+      throw Doubt{.kind = Kind::replaced_by_other_picture, .other = earlier_.front()->key};
+    }
     return !removed.empty() || any(entries, was_replaced_here) || is_all_removed || is_rescan_of_removed(page);
   }
 

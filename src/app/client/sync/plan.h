@@ -44,6 +44,7 @@ struct File {
   // As in its notes.
   std::vector<uint64_t> subfolders;
   uint64_t bytes = 0;
+  bool is_remote = false;
   // Another picture in its format would hardly have the same length.
   bool is_compressed = false;
   // None if it was not read.
@@ -115,6 +116,8 @@ struct Write {
 struct Doubt {
   enum class Kind : uint8_t {
     damaged,
+    placeholder,
+    replaced_by_other_picture,
     removed_twin,
     removed_elsewhere,
     like_removed,

@@ -164,6 +164,7 @@ File Selection::file_for(size_t position, const ManifestRow* row) const {
             .place = place_of(input.path),
             .manifest = manifest_,
             .subfolders = subfolders_above(naming_by_rows_ && !is_remote ? input.name : ""),
+            .is_remote = is_remote,
             .is_compressed = !is_remote && is_compressed_without_checksum(input.path)};
   std::ranges::transform(kLabelTexts, file.given.begin(), [&](const auto& field) {
     const std::optional<std::string>& by_flag = options_.label.*field.second;
@@ -204,7 +205,8 @@ void Selection::take_manifest(Batch& batch) {
     throw std::runtime_error("give the folder that has the manifest's files too");
   }
   find_inputs();
-  apply_rows(of_files, batch);
+  const std::set<size_t> unused_lines = apply_rows(of_files, batch);
+  std::erase_if(of_urls, [&](const ManifestRow& row) { return unused_lines.contains(row.line); });
   has_bad_rows_ |= !add_urls(of_urls, batch);
   note_names_in(manifest);
   if (takes_whole_table()) {
@@ -267,7 +269,7 @@ void Selection::add_url(const std::string& url, const ManifestRow* row) {
   files.push_back(file_for(files.size(), row));
 }
 
-void Selection::apply_rows(const Manifest& manifest, Batch& batch) {
+std::set<size_t> Selection::apply_rows(const Manifest& manifest, Batch& batch) {
   std::vector<fs::path> given_folders;
   std::ranges::copy_if(paths_, std::back_inserter(given_folders), is_folder);
   ManifestMatch match = match_manifest(manifest, options_.manifest.parent_path(), inputs, given_folders);
@@ -295,6 +297,7 @@ void Selection::apply_rows(const Manifest& manifest, Batch& batch) {
   }
   inputs.resize(files.size());
   folders.resize(files.size());
+  return match.unused_lines;
 }
 
 // A name that the manifest also gives to another file stands for neither, even if that file is not given now.

@@ -61,7 +61,8 @@ class Selection {
   void find_inputs();
   void take_manifest(Batch& batch);
   void take_iiif(Batch& batch);
-  void apply_rows(const Manifest& manifest, Batch& batch);
+  // Returns the lines that must not be used.
+  std::set<size_t> apply_rows(const Manifest& manifest, Batch& batch);
   // Returns whether no row contradicts another.
   bool add_urls(std::span<const ManifestRow> rows, Batch& batch);
   void add_url(const std::string& url, const ManifestRow* row);
