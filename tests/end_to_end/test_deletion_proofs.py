@@ -9,6 +9,7 @@ import pytest
 from advice import follow
 from proxy import BUSY, before_first_write, proxying
 from test_mirroring import ALL, edit, folder, names, titles, write_manifest, write_names  # noqa: F401
+from test_remote_pictures import site  # noqa: F401
 from test_syncs import client, peer, scan  # noqa: F401
 
 from local_network import mosaic
@@ -45,6 +46,19 @@ def test_a_row_that_returns_during_the_sync_stays(peer, client, folder):
     with proxying(before_first_write(peer, lambda: write_manifest(*ALL))) as url:
         assert "has changed" in mosaic(*command, "--peer", url, token=peer.token, check=False).stderr
     assert names(client) == ALL
+
+
+def test_a_canvas_that_returns_during_the_sync_stays(peer, client, site):
+    def show(*numbers):
+        bodies = [{"id": f"{site.url}/{number}.tif", "type": "Image"} for number in numbers]
+        canvases = [{"items": [{"items": [{"body": body}]}]} for body in bodies]
+        Path("www/book").write_text(json.dumps({"type": "Manifest", "items": canvases}))
+        return "--iiif", f"{site.url}/book"
+
+    peer.run("publish", *show(1, 2, 3))
+    with proxying(before_first_write(peer, lambda: show(1, 2, 3, 4))) as url:
+        mosaic("publish", "--delete", *show(2, 3, 4), "--peer", url, token=peer.token)
+    assert len(names(client)) == 4
 
 
 @pytest.mark.parametrize("name", [".cover.tif", "#recycle/5.tif"])

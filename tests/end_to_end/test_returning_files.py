@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 from advice import in_doubt
-from proxy import proxying
+from proxy import before_first_write, proxying
 from system.marks import open_bug
 from test_mirroring import ALL, edit, folder, names, titles  # noqa: F401
 from test_syncs import client, has_thumbnail, peer, scan  # noqa: F401
@@ -14,6 +14,20 @@ from test_syncs import client, has_thumbnail, peer, scan  # noqa: F401
 from local_network import mosaic
 
 # ruff: noqa: F811
+
+
+def removing_before(peer, method, *, breaks_off=False):
+    """An `answer` that removes 1.tif just before the first such request, and may refuse all that follow."""
+    removals = [("remove", "--name", "1.tif")]
+
+    def answer(request):
+        if breaks_off and not removals:
+            request.headers["Authorization"] = "Bearer wrong"
+        if request.method == method and removals:
+            peer.run(*removals.pop())
+        return request.send_to(peer)
+
+    return answer
 
 
 def take_away(peer, name):
@@ -139,15 +153,27 @@ def test_the_rescan_of_a_file_that_was_kept_out_is_not_published(peer, client, s
 def test_a_removal_that_overtakes_a_move_stands(peer, client, scan, folder, name, picture, before):
     (folder / "1.tif").unlink()
     scan(f"f/{name}", picture)
-    removals = [("remove", "--name", "1.tif")]
-
-    def answer(request):
-        if request.method == before and removals:
-            peer.run(*removals.pop())
-        return request.send_to(peer)
-
-    with proxying(answer) as url:
+    with proxying(removing_before(peer, before)) as url:
         mosaic("publish", "f", "--replace", "--peer", url, token=peer.token)
     assert names(client) == ALL[1:]
     peer.run("publish", "f", "--replace")
+    assert names(client) == ALL[1:]
+
+
+@pytest.mark.parametrize("rights", ["Private", ""])
+def test_a_listed_rescan_keeps_no_text_of_a_scan_that_is_removed_meanwhile(peer, client, scan, folder, rights):
+    earlier = edit(client, "1.tif", rights=rights)
+    # To one heir alone, the peer itself hands the texts.
+    peer.run("publish", scan("f/1.tif", 1.1, 1.2))
+    with proxying(before_first_write(peer, lambda: client.remove(earlier))) as url:
+        mosaic("publish", "f", "--replace", "--peer", url, token=peer.token)
+    assert [listing.rights for listing in client.listings(name="1.tif")] == ["", ""]
+
+
+@open_bug("running-sync-undoes-a-removal")
+def test_a_removal_stands_if_the_move_that_it_overtook_breaks_off(peer, client, folder):
+    (folder / "1.tif").rename("f/one.tif")
+    with proxying(removing_before(peer, "POST", breaks_off=True)) as url:
+        mosaic("publish", "f", "--peer", url, token=peer.token, check=False)
+    peer.run("publish", "f")
     assert names(client) == ALL[1:]

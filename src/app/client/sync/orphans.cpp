@@ -207,6 +207,8 @@ class Orphans {
     for (const auto& [collection, entries] : missing) {
       if (!selection_.whole_folders().at(collection).is_of_urls) {
         blind_spot_ = std::max(blind_spot_, selection_.look_for(entries, collection));
+      } else if (options_.deletes && !options_.iiif.empty()) {
+        selection_.read_iiif_again();
       }
     }
   }
@@ -297,6 +299,9 @@ class Orphans {
     PeerClient peer(workers_.options());
     std::string refusal;
     for (const auto& [collection, folder] : selection_.whole_folders()) {
+      if (!folder.unreadable_part.empty()) {
+        continue;
+      }
       const uint64_t noted = read_run_of_loss(peer, collection);
       const Loss loss{.lost = lost_[collection], .kept = count_kept(collection, noted)};
       const bool is_in_doubt = loss.is_great() && !options_.deletes_despite_doubts;

@@ -442,9 +442,7 @@ fs::path Selection::look_for(const Entries& missing, Collection collection, cons
     const fs::path name = found.path().filename();
     is_empty &= name.native().starts_with('.');
     if (found.is_regular_file(error)) {
-      if (const Place place = place_of(found); !places_.contains(place)) {
-        unread_places_.insert(place);
-      }
+      note_presence(found);
       continue;
     }
     const Entries here =
@@ -455,6 +453,18 @@ fs::path Selection::look_for(const Entries& missing, Collection collection, cons
     }
   }
   return is_empty ? folder : blind_spot;
+}
+
+void Selection::read_iiif_again() {
+  for (const ManifestRow& row : read_iiif(link_to(options_.iiif)).rows) {
+    note_presence(row.file);
+  }
+}
+
+void Selection::note_presence(const fs::path& file) {
+  if (const Place place = place_of(file); !places_.contains(place)) {
+    unread_places_.insert(place);
+  }
 }
 
 bool Selection::has_manifest_changed() const {

@@ -44,6 +44,8 @@ class Selection {
   // since the command began, then count as there. Returns such a subfolder that is empty or a link, if there is one.
   std::filesystem::path look_for(const Entries& missing, Collection collection,
                                  const std::filesystem::path& below = {});
+  // Pictures that have come since the command began then count as there.
+  void read_iiif_again();
   bool has_manifest_changed() const;
 
   // A collection has one hash while its manifest gives names, and another while it gives none. This leads from those
@@ -68,6 +70,7 @@ class Selection {
   void add_url(const std::string& url, const ManifestRow* row);
   void note_whole_folders();
   void note_other_hashes();
+  void note_presence(const std::filesystem::path& file);
   bool may_have_lain_in(const std::filesystem::path& below, Collection collection, const Entry& entry) const;
   Collection collection_of_urls() const;
   // All of its rows, and not only those of the given files.

@@ -20,6 +20,17 @@ bool is_any_removed(PeerClient& peer, const std::set<Key>& listings) {
   });
 }
 
+ClientRequest request_to_undo(const Write& put, const std::optional<Listing>& before) {
+  std::vector<Parameter> parameters{{"name", put.listing.name}};
+  for (size_t text = 0; before && text < kLabelTexts.size(); ++text) {
+    if (before->texts[text] != put.listing.texts[text]) {
+      parameters.emplace_back(kLabelTexts[text].first, std::optional(before->texts[text]));
+    }
+  }
+  return {.method = before ? "PATCH" : "DELETE",
+          .target = with_parameters("/v1/images/" + put.key.image.text(), parameters)};
+}
+
 }  // namespace
 
 ClientRequest request_to_end(const Entry& entry, const Survey& survey) {
@@ -88,12 +99,11 @@ bool Sender::send(const Write& write, bool takes_name) {
   if (is_any_removed(worker_.peer, write.continues) || !save_unless_overtaken(worker_.peer, request)) {
     return false;
   }
-  if (survey_.at(write.key).live || !is_any_removed(worker_.peer, write.continues)) {
-    return true;
+  const bool is_void = is_any_removed(worker_.peer, write.continues);
+  if (is_void) {
+    save_unless_overtaken(worker_.peer, request_to_undo(write, survey_.at(write.key).live));
   }
-  worker_.peer.save(
-      {.method = "DELETE", .target = with_parameters("/v1/images/" + write.key.image.text(), {{"name", file_.name}})});
-  return false;
+  return !is_void;
 }
 
 // It leaves out what the peer would keep or hand on anyway, so that an edit that has only just been made stands.

@@ -19,7 +19,7 @@ class Sender {
   // Those among the writes, and all that must be saved with them.
   void send_notes(std::span<const Write> writes);
   // For any other write. Returns false if the listing is no longer what the survey says, which changes nothing, or if
-  // one that it continues has been removed, which leaves a new listing unsent or removed.
+  // one that it continues has been removed, which leaves the write unsent or undone.
   // With `takes_name`, a put also ends whatever has been given its name since.
   bool send(const Write& write, bool takes_name);
 
