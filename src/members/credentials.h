@@ -18,6 +18,11 @@ struct Credentials {
   bool is_client = false;
   // Empty, except at the founder.
   std::string first_order;
+  // In a network without stewards, either lets this peer take the order that names the first.
+  bool is_founder = false;
+  std::optional<PublicKey> first_steward;
+  // It is to give up its past for that of the peers in its invite, if they have another.
+  bool is_rejoining = false;
 };
 
 }  // namespace mosaic::members

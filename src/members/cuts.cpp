@@ -20,7 +20,8 @@ bool works_without(const Range& range, const std::function<bool(uint64_t)>& is_l
 
 }  // namespace
 
-void cut_what_can_go(Bans& bans, std::span<const Range> ranges, const std::function<bool(dht::PeerId)>& is_down) {
+void cut_what_can_go(Bans& bans, std::span<const Range> ranges, const std::function<bool(dht::PeerId)>& is_down,
+                     const std::set<dht::PeerId>& handing_in) {
   std::map<dht::PeerId, std::vector<const Range*>> seats;
   for (const Range& range : ranges) {
     for (const auto* members : {&range.serving(), &range.others()}) {
@@ -36,7 +37,8 @@ void cut_what_can_go(Bans& bans, std::span<const Range> ranges, const std::funct
       const dht::PeerId id{member};
       return id == holder.peer || cut.contains(id) || is_down(id);
     };
-    if (!std::ranges::all_of(seats[holder.peer], [&](const Range* range) { return works_without(*range, is_lost); })) {
+    if (handing_in.contains(holder.peer) ||
+        !std::ranges::all_of(seats[holder.peer], [&](const Range* range) { return works_without(*range, is_lost); })) {
       return false;
     }
     cut.insert(holder.peer);

@@ -18,6 +18,13 @@ constexpr size_t kStrangersToldOfNewKey = 30;
 constexpr Duration kLagOfOthers = 200ms;
 constexpr Duration kHandoverTime = 1h;
 constexpr Duration kRetryDelay = 1s;
+// Shorter than a joiner waits for its card.
+constexpr Duration kCatchUpTime = 2500ms;
+constexpr Duration kSpreadTime = 20s;
+
+Failure overtaken() {
+  return search::bad_request("this order has no effect, since one that was drafted later undoes it; draft it again");
+}
 
 }  // namespace
 
@@ -25,12 +32,15 @@ Duties::Duties(Member& member, Peer peer)
     : member_(member),
       papers_(member.papers()),
       peer_(std::move(peer)),
+      sources_(peer_.runtime, peer_.dht, papers_, peer_.contacts),
       roll_(peer_.runtime, peer_.rpc, peer_.dht.directory(), papers_),
       warden_(peer_.runtime, peer_.rpc, peer_.dht, papers_, roll_),
       eraser_(peer_.runtime.clock, peer_.dht, peer_.store, ledger().blocks()),
       last_moment_(peer_.runtime.clock) {
   papers_.on_change([this] { note_change(); });
   member.exchange().on_refusal([this] { note_refusal(); });
+  member.exchange().set_sources(&sources_);
+  member.sponsor().before_admitting([this] { return knows_all_orders(); });
   if (member.role() != Role::hold) {
     peer_.dht.directory().stop_disputing();
   }
@@ -43,6 +53,8 @@ Duties::Duties(Member& member, Peer peer)
 Duties::~Duties() {
   papers_.on_change([] {});
   member_.exchange().on_refusal([] {});
+  member_.exchange().set_sources(nullptr);
+  member_.sponsor().before_admitting(nullptr);
 }
 
 void Duties::note_change() {
@@ -95,6 +107,7 @@ Task<> Duties::hand_over() {
   while (co_await peer_.dht.leave(clock.now() + kHandoverTime)) {
     co_await Sleep(clock, kRetryDelay);
   }
+  co_await roll_.pass_on();
   end();
 }
 
@@ -118,10 +131,28 @@ void Duties::end() {
   std::exchange(peer_.end, [](const Fate& /*again*/) {})(std::move(fate));
 }
 
+Task<Support> Duties::seconders_by(Time deadline) {
+  return find_seconders(&peer_.runtime.clock, &peer_.dht.directory(), &member_.exchange(), deadline);
+}
+
+Task<Support> Duties::catch_up() { return seconders_by(peer_.runtime.clock.now() + kCatchUpTime); }
+
+Task<bool> Duties::knows_all_orders() { co_return co_await catch_up() != Support::none; }
+
+Task<search::Outcome<wire::Order::Expulsion>> Duties::draft(Expellees expellees) {
+  const Census census = co_await warden_.census();
+  co_return draft_expulsion(std::move(expellees), census, ledger(), peer_.dht.directory());
+}
+
 std::optional<Failure> Duties::object_to(const Order& order) const {
   const wire::Order& text = order.text();
   if (!warden_.may_act()) {
     return Failure{Failure::Kind::forbidden, "only a peer that holds copies takes orders; choose one with --peer"};
+  }
+  if (!ledger().has_stewards() && !sources_.may_begin_with(order)) {
+    return Failure{Failure::Kind::forbidden,
+                   "this network has no steward yet. Only the founder's peer can name the first, or one that was "
+                   "started with --first-steward and that steward's key"};
   }
   if (text.has_expulsion() && ledger().is_ended_by(text.expulsion(), papers_.card().standing())) {
     return search::bad_request("this order would expel the peer that is asked; choose another with --peer");
@@ -131,28 +162,67 @@ std::optional<Failure> Duties::object_to(const Order& order) const {
       !std::ranges::includes(list_in<OrderId>(text.stewards().upheld()), list_in<OrderId>(present))) {
     return search::bad_request("this order would revoke others that were given since it was drafted; draft it again");
   }
-  if (text.has_block() && !text.block().lifts() && ledger().bytes() + Ledger::bytes_for(order) > kMaxLedgerBytes) {
+  // An order that the papers have taken spreads for good.
+  Ledger trial = ledger();
+  const Ledger::Verdict verdict = trial.add(order);
+  if (verdict == Ledger::Verdict::lacks_signatures) {
+    return search::bad_request(
+        fmt::format("this order needs the signatures of {} of the stewards{}", ledger().stewards().need(),
+                    text.has_stewards() ? fmt::format(", and of {} of the new ones", text.stewards().need()) : ""));
+  }
+  if (verdict == Ledger::Verdict::lacks_mandate) {
+    return search::bad_request("this order is of another network, or of stewards who have been replaced");
+  }
+  if (verdict == Ledger::Verdict::added && text.has_block() && !text.block().lifts() &&
+      trial.bytes() > kMaxLedgerBytes) {
     return Failure{Failure::Kind::too_large, "the network has no room for further blocks"};
   }
-  return std::nullopt;
+  return trial.fulfils(text.block()) ? std::nullopt : std::optional(overtaken());
+}
+
+Task<std::optional<Failure>> Duties::ask_for_objections(const Order* order, Support support) {
+  const wire::Order& text = order->text();
+  const bool replaces_stewards = text.has_stewards() && ledger().has_stewards();
+  if (ledger().has(order->id()) || !(replaces_stewards || text.has_expulsion())) {
+    co_return std::nullopt;
+  }
+  const Census census = co_await warden_.census();
+  if (replaces_stewards && (!census.is_current || support != Support::enough)) {
+    co_return Failure{Failure::Kind::busy,
+                      "too few holders answer this peer, so the order might revoke others that it has not heard of"};
+  }
+  if (text.has_expulsion() && support == Support::none && !text.expulsion().drops_unknown()) {
+    co_return Failure{Failure::Kind::busy,
+                      "no other holder answers this peer, so it cannot tell whom else the order would shut out. Ask at "
+                      "another peer, or accept that with --now --drop-unknown"};
+  }
+  // The ledger may have grown meanwhile.
+  if (std::optional<Failure> objection = object_to(*order); objection || replaces_stewards) {
+    co_return objection;
+  }
+  co_return object_to_expulsion(text.expulsion(), census, ledger(), peer_.dht.directory());
 }
 
 Task<std::optional<Failure>> Duties::submit(Order order, Time deadline) {
-  Clock& clock = peer_.runtime.clock;
-  if (std::optional<Failure> objection = object_to(order)) {
-    co_return objection;
-  }
+  const Support support = co_await seconders_by(std::min(deadline, peer_.runtime.clock.now() + kCatchUpTime));
   if (const std::optional<Secret>& secret = papers_.credentials().network_secret; secret && !ledger().has_stewards()) {
     order.sign(root_key_of(*secret));
   }
-  if (const Ledger::Verdict verdict = papers_.add(order); verdict == Ledger::Verdict::lacks_signatures) {
-    co_return search::bad_request(fmt::format(
-        "this order needs the signatures of {} of the stewards{}", ledger().stewards().need(),
-        order.text().has_stewards() ? fmt::format(", and of {} of the new ones", order.text().stewards().need()) : ""));
-  } else if (verdict == Ledger::Verdict::lacks_mandate) {
-    co_return search::bad_request("this order is of another network, or of stewards who have been replaced");
+  std::optional<Failure> objection = object_to(order);
+  if (!objection) {
+    objection = co_await ask_for_objections(&order, support);
   }
-  while (order.text().has_expulsion() && !papers_.bans().is_complete(ledger())) {
+  if (objection) {
+    co_return objection;
+  }
+  papers_.add(order);
+  co_return co_await enforce(&order, deadline);
+}
+
+Task<std::optional<Failure>> Duties::enforce(const Order* order, Time deadline) {
+  Clock& clock = peer_.runtime.clock;
+  const wire::Order& text = order->text();
+  while (text.has_expulsion() && !papers_.bans().is_complete(ledger())) {
     if (clock.now() >= deadline || !warden_.may_act()) {
       co_return Failure{Failure::Kind::busy, "the order is taken, but has yet to be carried out; it is safe to repeat"};
     }
@@ -163,7 +233,18 @@ Task<std::optional<Failure>> Duties::submit(Order order, Time deadline) {
   if (!co_await papers_.is_saved_by(deadline)) {
     co_return Failure{Failure::Kind::busy, "the order is taken, but this peer cannot save it; is its disk full?"};
   }
-  if (order.text().has_expulsion()) {
+  // A network that lacks holders must be able to invite some, and each of them gets this order with its card.
+  const bool needs_seconders = text.sponsor() != bytes_of(papers_.card());
+  const Time latest = std::min(deadline, clock.now() + (needs_seconders ? kSpreadTime : kCatchUpTime));
+  if (co_await seconders_by(latest) != Support::enough && needs_seconders) {
+    co_return Failure{Failure::Kind::busy,
+                      "the order is in force at this peer, but fewer than three holders have saved it, so it may yet "
+                      "be lost. It spreads as they return, and is safe to repeat"};
+  }
+  if (!ledger().has(order->id()) || !ledger().fulfils(text.block())) {
+    co_return overtaken();
+  }
+  if (text.has_expulsion()) {
     co_await Sleep(clock,
                    std::max(papers_.key_made() + TrafficKeys::kStandsAloneAfter + kLagOfOthers - clock.now(), 0us));
   }

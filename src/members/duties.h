@@ -1,6 +1,8 @@
 #pragma once
 
+#include "members/expulsion_draft.h"
 #include "members/member.h"
+#include "members/seconders.h"
 #include "members/thumbnail_eraser.h"
 #include "members/warden.h"
 
@@ -46,12 +48,22 @@ class Duties {
   const Ledger& ledger() const { return papers_.ledger(); }
   Roll& roll() { return roll_; }
 
-  // Puts the order into force, or returns why not. It is safe to repeat. On return it is durable here, and those whom
-  // it expels are shut out unless `Bans` spares them. Other peers act on it as it reaches them.
+  // Fetches the orders that this peer has missed, for a few seconds at most. Call it before drafting one.
+  Task<Support> catch_up();
+  Task<search::Outcome<wire::Order::Expulsion>> draft(Expellees expellees);
+  // Puts the order into force, or returns why not. It is safe to repeat. On success three holders have synced it, or
+  // all of a smaller network, and those whom it expels are shut out unless `Bans` spares them. Other peers act on it as
+  // it reaches them. After `busy` it may be in force or not.
   Task<std::optional<search::Failure>> submit(Order order, Time deadline);
 
  private:
+  // By the ledger alone.
   std::optional<search::Failure> object_to(const Order& order) const;
+  // For orders that do harm if this peer's view of the network is out of date.
+  Task<std::optional<search::Failure>> ask_for_objections(const Order* order, Support support);
+  Task<std::optional<search::Failure>> enforce(const Order* order, Time deadline);
+  Task<Support> seconders_by(Time deadline);
+  Task<bool> knows_all_orders();
   void note_change();
   void note_refusal();
   void review_standings();
@@ -62,6 +74,7 @@ class Duties {
   Member& member_;
   Papers& papers_;
   Peer peer_;
+  Sources sources_;
   Roll roll_;
   Warden warden_;
   ThumbnailEraser eraser_;

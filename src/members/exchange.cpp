@@ -5,7 +5,6 @@
 #include <ranges>
 
 #include "members/key_transfer.h"
-#include "members/order_transfer.h"
 
 namespace mosaic::members {
 namespace {
@@ -46,23 +45,60 @@ void Exchange::begin(Address peer, Cause cause) {
 
 Task<> Exchange::compare(Address peer, bool is_silent) {
   const uint64_t before = papers_.digest();
-  const std::optional<Fetched> fetched = co_await fetch_orders(&lobby_, &papers_, peer, is_silent);
-  has_compared_ |= fetched.has_value();
-  if (fetched && fetched->has_rival_stewards && clock_.now() >= next_warning_) {
-    next_warning_ = clock_.now() + kWarningInterval;
-    lobby_.runtime.log.warn(
-        fmt::format("the peer at {} follows other stewards than this one. `mosaic members` shows them. Stop the peer "
-                    "whose stewards "
-                    "are wrong, delete the file `orders` in its folder, and start it again",
-                    peer.text()));
+  const std::optional<Fetched> fetched = co_await fetch(peer, is_silent);
+  comparisons_.at(peer).was_futile = papers_.digest() == before && (!fetched || fetched->digest != before);
+}
+
+Task<bool> Exchange::agrees_with(Address peer) {
+  const std::optional<Fetched> fetched = co_await fetch(peer, /*is_silent=*/false);
+  co_return fetched && fetched->digest == papers_.digest() && fetched->is_saved;
+}
+
+Task<std::optional<Fetched>> Exchange::fetch(Address peer, bool is_silent) {
+  const Time began = clock_.now();
+  const std::optional<Fetched> fetched = co_await fetch_orders(&lobby_, &papers_, peer, is_silent, sources_);
+  if (fetched) {
+    warn_of(peer, *fetched);
   }
-  // An open network has one key for good.
-  const bool may_lack_key = papers_.ledger().is_closed() || !papers_.key();
-  if (fetched && fetched->digest != papers_.digest() && may_lack_key &&
+  if (!fetched || fetched->doubt != Fetched::Doubt::none) {
+    co_return std::nullopt;
+  }
+  if (began >= suspected_at_ && !std::exchange(has_compared_, true) &&
+      papers_.ledger().digest() != digest_before_gap_) {
+    ++gaps_filled_;
+  }
+  // Even an open network has several keys, if a change of stewards has revoked its closing.
+  const bool may_lack_key = papers_.ledger().is_closed() || fetched->fingerprint != papers_.fingerprint();
+  if (fetched->digest != papers_.digest() && may_lack_key &&
       co_await fetch_key(&lobby_, &papers_, peer) == KeyAnswer::refused) {
     on_refusal_();
   }
-  comparisons_.at(peer).was_futile = papers_.digest() == before && (!fetched || fetched->digest != before);
+  if (sources_ != nullptr && papers_.key()) {
+    sources_->note_caught_up();
+  }
+  co_return fetched;
+}
+
+void Exchange::warn_of(Address peer, const Fetched& fetched) {
+  std::string_view trouble;
+  if (fetched.has_rival_stewards) {
+    trouble =
+        "follows other stewards than this one. `mosaic members` shows them. Stop the peer whose stewards are wrong, "
+        "delete the file `orders` in its folder, and start it with --join and an invite from the other";
+  } else if (fetched.doubt == Fetched::Doubt::first_stewards) {
+    trouble =
+        "follows stewards, and this one has none. It takes them once a peer of its invite has, or most peers have. If "
+        "they are right and it does not, start it with --first-steward KEY";
+  } else if (fetched.doubt == Fetched::Doubt::other_lineage && fetched.fingerprint != papers_.fingerprint()) {
+    // With one key, the lineages tell the operator themselves.
+    trouble =
+        "is of another founding or recovery, so its orders do not count here. Start the peers of the side that is "
+        "to end with --rejoin, and --join with an invite from the other. Their records come along";
+  }
+  if (!trouble.empty() && clock_.now() >= next_warning_) {
+    next_warning_ = clock_.now() + kWarningInterval;
+    lobby_.runtime.log.warn(fmt::format("the peer at {} {}", peer.text(), trouble));
+  }
 }
 
 void Exchange::answer_orders(const transport::Request& request) {
@@ -70,7 +106,8 @@ void Exchange::answer_orders(const transport::Request& request) {
   if (!asked.ParseFromString(request.body)) {
     return;
   }
-  const wire::OrdersReply reply = tell_orders(papers_, asked);
+  wire::OrdersReply reply = tell_orders(papers_, asked);
+  reply.set_lineage_root(sources_ != nullptr ? sources_->lineage_root() : 0);
   request.reply(reply.SerializeAsString());
   // One that is only behind has nothing to offer.
   if (asked.has_state() && asked.state() != reply.state() && reply.orders().empty()) {

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "members/lobby.h"
-#include "members/papers.h"
+#include "members/order_transfer.h"
 
 namespace mosaic::members {
 
@@ -14,13 +14,27 @@ class Exchange {
 
   // `handler` runs when a holder has said that this peer is shut out.
   void on_refusal(std::function<void()> handler) { on_refusal_ = std::move(handler); }
+  // Null for none. It ends the comparisons that are under way.
+  void set_sources(Sources* sources) {
+    comparisons_.clear();
+    sources_ = sources;
+  }
 
   // Fetches what that peer has. If this one is a holder, that peer then does the same. Repeats are paced.
   void compare_with(Address peer) { begin(peer, Cause::own); }
   // The same for one that is most likely dead, at a slower pace.
   void try_silent(Address peer) { begin(peer, Cause::silence); }
-  // Whether this run has once had all the orders of another peer.
+  // The same at once. True if that peer has the same orders and key as this one, on its disk.
+  Task<bool> agrees_with(Address peer);
+  // Whether this run has had all the orders of another peer, since it began or `suspect_a_gap` was called.
   bool has_compared() const { return has_compared_; }
+  void suspect_a_gap() {
+    has_compared_ = false;
+    suspected_at_ = clock_.now();
+    digest_before_gap_ = papers_.ledger().digest();
+  }
+  // How often such a first comparison has brought orders.
+  uint64_t gaps_filled() const { return gaps_filled_; }
 
  private:
   // Each has its own share of the comparisons, so that neither the dead nor former members can use up all.
@@ -28,6 +42,9 @@ class Exchange {
 
   void begin(Address peer, Cause cause);
   Task<> compare(Address peer, bool is_silent);
+  // Orders and key. Nothing unless that peer has answered and is believed.
+  Task<std::optional<Fetched>> fetch(Address peer, bool is_silent);
+  void warn_of(Address peer, const Fetched& fetched);
   void answer_orders(const transport::Request& request);
   void answer_key(const transport::Request& request);
 
@@ -43,7 +60,11 @@ class Exchange {
   Clock& clock_;
   Papers& papers_;
   std::function<void()> on_refusal_ = [] {};
+  Sources* sources_ = nullptr;
   bool has_compared_ = false;
+  Time suspected_at_ = Time::min();
+  uint64_t digest_before_gap_ = papers_.ledger().digest();
+  uint64_t gaps_filled_ = 0;
   Time grants_paid_at_ = Time::min();
   Time next_warning_ = Time::min();
   std::map<Address, Comparison> comparisons_;

@@ -19,6 +19,7 @@ class KeptFile {
   std::string read() const;
   // Changes within the delay share one write.
   void save_after(Duration delay);
+  bool is_saved() const { return saved_changes_ == changes_; }
   // Whether all changes so far were durable by the deadline.
   Task<bool> is_saved_by(Time deadline);
 

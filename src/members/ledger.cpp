@@ -9,22 +9,32 @@ bool has_quorum(const Order& order, const wire::Order::Stewards& stewards) {
   return order.count_signers(stewards.keys()) >= stewards.need();
 }
 
-bool names(const wire::Order::Expulsion& expulsion, const MemberId& member, const InviteId& invite) {
-  return set_contains(expulsion.members(), member) || set_contains(expulsion.invites(), invite);
-}
-
 template <typename Subject>
-void apply_block(std::map<Subject, std::string>& blocked, std::string_view subjects, const wire::Order& order) {
+void apply_block(std::map<Subject, std::string>& blocked, std::string_view subjects, const wire::Order& order,
+                 size_t& bytes) {
+  constexpr size_t kBytesOfANode = 112;
   for (const Subject& subject : list_in<Subject>(subjects)) {
-    if (order.block().lifts()) {
-      blocked.erase(subject);
-    } else {
+    if (const auto earlier = blocked.extract(subject)) {
+      bytes -= kBytesOfANode + earlier.mapped().size();
+    }
+    if (!order.block().lifts()) {
       blocked[subject] = order.reason();
+      bytes += kBytesOfANode + order.reason().size();
     }
   }
 }
 
+template <typename Subject>
+bool are_all(bool is_blocked, const std::map<Subject, std::string>& blocked, std::string_view subjects) {
+  return std::ranges::all_of(list_in<Subject>(subjects),
+                             [&](const Subject& subject) { return blocked.contains(subject) == is_blocked; });
+}
+
 }  // namespace
+
+bool names(const wire::Order::Expulsion& expulsion, const MemberId& member, const InviteId& invite) {
+  return set_contains(expulsion.members(), member) || set_contains(expulsion.invites(), invite);
+}
 
 Ledger::Ledger(const PublicKey& root) : root_(root), terms_{{.mandate = mandate_of(root)}} {
   terms_.front().stewards.set_keys(std::string(bytes_of(root)));
@@ -62,10 +72,21 @@ Ledger::Verdict Ledger::add(const Order& order) {
   return Verdict::added;
 }
 
+std::vector<Order> Ledger::remove_expulsions() {
+  std::vector<Order> removed;
+  const auto is_expulsion = [this](const Entry& entry) { return expulsions_.contains(entry.id); };
+  for (const Entry& entry : entries_ | std::views::filter(is_expulsion)) {
+    removed.push_back(*Order::parse(entry.bytes));
+  }
+  std::erase_if(entries_, is_expulsion);
+  apply_all_again();
+  return removed;
+}
+
 void Ledger::apply(const Order& order) {
   const wire::Order& text = order.text();
   digest_ = digest_with(digest_, order.id());
-  bytes_ += bytes_for(order);
+  bytes_ += sizeof(Entry) + order.bytes().size();
   if (text.has_stewards()) {
     terms_.push_back({order.id(), text.stewards()});
   } else if (const std::optional<Card> card = unpack<Card>(text.sponsor())) {
@@ -73,8 +94,8 @@ void Ledger::apply(const Order& order) {
   } else if (text.has_expulsion()) {
     expulsions_[order.id()] = text;
   }
-  apply_block(blocks_.images, text.block().images(), text);
-  apply_block(blocks_.publishers, text.block().publishers(), text);
+  apply_block(blocks_.images, text.block().images(), text, bytes_);
+  apply_block(blocks_.publishers, text.block().publishers(), text, bytes_);
 }
 
 void Ledger::apply_all_again() {
@@ -89,13 +110,9 @@ void Ledger::apply_all_again() {
   }
 }
 
-size_t Ledger::bytes_for(const Order& order) {
-  constexpr size_t kBytesOfANode = 112;
-  const wire::Order::Block& block = order.text().block();
-  const size_t subjects =
-      list_in<search::ImageId>(block.images()).size() + list_in<PublicKey>(block.publishers()).size();
-  return sizeof(Entry) + order.bytes().size() +
-         (block.lifts() ? 0 : subjects * (kBytesOfANode + order.text().reason().size()));
+bool Ledger::fulfils(const wire::Order::Block& block) const {
+  return are_all(!block.lifts(), blocks_.images, block.images()) &&
+         are_all(!block.lifts(), blocks_.publishers, block.publishers());
 }
 
 uint64_t Ledger::digest_with(uint64_t digest, const OrderId& id) {
@@ -154,6 +171,12 @@ bool Ledger::keeps(const CardId& card) const {
 bool Ledger::ends_sponsor(const wire::Order::Expulsion& expulsion, const MemberId& sponsor) const {
   const Card* card = this->sponsor(sponsor);
   return card == nullptr || names(expulsion, sponsor, card->invite());
+}
+
+bool Ledger::ends_any_sponsor(const wire::Order::Expulsion& expulsion) const {
+  return !is_closed() || std::ranges::any_of(sponsors_ | std::views::keys, [&](const MemberId& id) {
+    return ends_sponsor(expulsion, id) && may_sponsor(id);
+  });
 }
 
 bool Ledger::is_ended_by(const wire::Order::Expulsion& expulsion, const Standing& standing) const {

@@ -8,6 +8,8 @@
 
 namespace mosaic::members {
 
+bool names(const wire::Order::Expulsion& expulsion, const MemberId& member, const InviteId& invite);
+
 // The stewards' orders that a peer knows, and what follows from them. They are a set, so orders that were given on two
 // sides of a partition all count. Only the changes of stewards form a chain.
 class Ledger {
@@ -32,6 +34,9 @@ class Ledger {
   explicit Ledger(const PublicKey& root);
 
   Verdict add(const Order& order);
+  bool has(const OrderId& id) const { return std::ranges::count(entries_, id, &Entry::id) > 0; }
+  // Returns them.
+  std::vector<Order> remove_expulsions();
 
   // Peers with the same orders have them in the same sequence, in which each comes after those that it rests on.
   const std::vector<Entry>& entries() const { return entries_; }
@@ -40,9 +45,8 @@ class Ledger {
   uint64_t digest() const { return digest_; }
   // Puts an order into a digest, or takes it out again.
   static uint64_t digest_with(uint64_t digest, const OrderId& id);
-  // About as much memory as the orders take, and as one more would.
+  // About as much memory as the orders and the blocks in force take.
   size_t bytes() const { return bytes_; }
-  static size_t bytes_for(const Order& order);
 
   const PublicKey& root() const { return root_; }
   // Until the first order there are none, and the root key stands in for them.
@@ -55,6 +59,8 @@ class Ledger {
   std::string orders_of_this_term() const;
 
   const search::Blocks& blocks() const { return blocks_; }
+  // Whether each of its subjects is blocked, or for a lifting, none.
+  bool fulfils(const wire::Order::Block& block) const;
 
   bool is_closed() const { return !expulsions_.empty(); }
   const std::map<OrderId, wire::Order>& expulsions() const { return expulsions_; }
@@ -67,6 +73,8 @@ class Ledger {
   bool keeps(const CardId& card) const;
   // Whether it ends that sponsor's right, or with zero the standing invite.
   bool ends_sponsor(const wire::Order::Expulsion& expulsion, const MemberId& sponsor) const;
+  // Whether it ends any that still counts, and so all of that one's members whom it does not keep.
+  bool ends_any_sponsor(const wire::Order::Expulsion& expulsion) const;
   bool is_ended_by(const wire::Order::Expulsion& expulsion, const Standing& standing) const;
   bool has_ended(const Standing& standing) const;
   // Checks its signature too.

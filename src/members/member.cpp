@@ -3,6 +3,12 @@
 #include "members/guest_rights.h"
 
 namespace mosaic::members {
+namespace {
+
+// A peer that nobody has answered for so long may have been asleep or cut off. Gossip is answered every 4 s.
+constexpr Duration kLongSilence = 8s;
+
+}  // namespace
 
 Member::Member(Runtime& runtime, Papers& papers)
     : papers_(papers),
@@ -14,7 +20,8 @@ Member::Member(Runtime& runtime, Papers& papers)
 bool Member::is_informed() const {
   // The last survivor of a network has nobody to hear from.
   constexpr Duration kAloneAfter = 2s;
-  return exchange_.has_compared() || (!was_answered_ && lobby_.runtime.clock.now() >= started_ + kAloneAfter);
+  return exchange_.has_compared() ||
+         lobby_.runtime.clock.now() >= (last_answer_ ? *last_answer_ + kLongSilence : started_ + kAloneAfter);
 }
 
 transport::Incarnation Member::incarnation() const { return incarnation_of(papers_.card(), papers_.run_number()); }
@@ -32,7 +39,10 @@ bool Member::lets_pass(transport::Incarnation guest, uint8_t method, std::string
 }
 
 void Member::note_answer(Address callee, bool has_same_digest) {
-  was_answered_ = true;
+  const Time now = lobby_.runtime.clock.now();
+  if (now >= std::exchange(last_answer_, now).value_or(now) + kLongSilence) {
+    exchange_.suspect_a_gap();
+  }
   if (!has_same_digest || !exchange_.has_compared()) {
     exchange_.compare_with(callee);
   }

@@ -17,7 +17,7 @@ class Member final : public transport::Keyring {
   Papers& papers() { return papers_; }
   Exchange& exchange() { return exchange_; }
   Sponsor& sponsor() { return sponsor_; }
-  // False at the start of a run, for as long as it is about to hear of orders that it has missed.
+  // False at the start of a run and after a silence, for as long as it is about to hear of orders that it has missed.
   bool is_informed() const;
 
   transport::Incarnation incarnation() const override;
@@ -37,7 +37,7 @@ class Member final : public transport::Keyring {
   Exchange exchange_;
   Sponsor sponsor_;
   const Time started_;
-  bool was_answered_ = false;
+  std::optional<Time> last_answer_;
 };
 
 }  // namespace mosaic::members

@@ -78,6 +78,9 @@ std::vector<std::string> Order::in_words() const {
     if (text_.expulsion().at_once()) {
       lines.emplace_back("Do so at once, even if data is lost.");
     }
+    if (text_.expulsion().drops_unknown()) {
+      lines.emplace_back("Also shut out any member of those invites that the holders who answer do not know.");
+    }
   } else if (text_.has_block()) {
     const std::string verb = text_.block().lifts() ? "Unblock" : "Block";
     add_each<search::ImageId>(lines, verb + " the image", text_.block().images());

@@ -20,6 +20,7 @@ wire::OrdersReply tell_orders(const Papers& papers, const wire::OrdersRequest& r
   reply.set_count(ledger.entries().size());
   reply.set_digest(ledger.digest());
   reply.set_state(papers.digest());
+  reply.set_is_unsaved(!papers.is_saved());
   reply.set_has_same_start(begins_with(ledger, request.count(), request.digest()));
   if (!reply.has_same_start()) {
     return reply;
@@ -39,7 +40,8 @@ wire::OrdersReply tell_orders(const Papers& papers, const wire::OrdersRequest& r
   return reply;
 }
 
-Task<std::optional<Fetched>> fetch_orders(Lobby* lobby, Papers* papers, Address from, bool is_likely_dead) {
+Task<std::optional<Fetched>> fetch_orders(Lobby* lobby, Papers* papers, Address from, bool is_likely_dead,
+                                          Sources* sources) {
   const Ledger& ledger = papers->ledger();
   wire::OrdersRequest request;
   const auto start_after = [&](size_t count) {
@@ -53,6 +55,7 @@ Task<std::optional<Fetched>> fetch_orders(Lobby* lobby, Papers* papers, Address 
   Fetched fetched;
   std::optional<uint64_t> their_digest;
   std::string begun;
+  size_t had = ledger.entries().size();
   for (size_t step_back = 1;; is_likely_dead = false, request.clear_state()) {
     const std::optional<transport::Reply> answer = co_await lobby->rpc.call(
         {from}, Lobby::kOrders, request.SerializeAsString(), {.timeout = kTimeout, .resend = !is_likely_dead});
@@ -62,6 +65,16 @@ Task<std::optional<Fetched>> fetch_orders(Lobby* lobby, Papers* papers, Address 
     }
     their_digest = reply.digest();
     fetched.digest = reply.state();
+    fetched.fingerprint = reply.state() ^ reply.digest();
+    fetched.is_saved = !reply.is_unsaved();
+    if (sources != nullptr &&
+        !sources->heeds(from, reply.lineage_root(), fetched.fingerprint == papers->fingerprint())) {
+      fetched.doubt = Fetched::Doubt::other_lineage;
+      co_return fetched;
+    }
+    if (std::exchange(had, ledger.entries().size()) > ledger.entries().size()) {
+      co_return std::nullopt;  // It asked for what follows orders that it no longer has.
+    }
     if (begins_with(ledger, reply.count(), reply.digest())) {
       co_return fetched;
     }
@@ -78,6 +91,10 @@ Task<std::optional<Fetched>> fetch_orders(Lobby* lobby, Papers* papers, Address 
       const std::optional<Order> order = Order::parse(std::exchange(begun, {}));
       if (!order) {
         co_return std::nullopt;
+      }
+      if (sources != nullptr && !ledger.has_stewards() && !sources->believes(*order, from)) {
+        fetched.doubt = Fetched::Doubt::first_stewards;
+        co_return fetched;
       }
       const Ledger::Verdict verdict = papers->add(*order);
       fetched.has_rival_stewards |= verdict == Ledger::Verdict::lacks_mandate && order->text().has_stewards();

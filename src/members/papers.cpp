@@ -116,6 +116,12 @@ void Papers::make_key(const Bans& bans) {
   note_change();
 }
 
+std::vector<Order> Papers::forget_expulsions() {
+  key_.reset();
+  note_change();
+  return ledger_.remove_expulsions();
+}
+
 void Papers::use(wire::Key key, Time made) {
   traffic_keys_.add(*unpack<Secret>(key.secret()), made);
   key_ = std::move(key);

@@ -31,16 +31,20 @@ class Papers {
   Time key_made() const { return key_made_; }
   Bans bans() const { return key_ ? Bans::of(*key_, ledger_) : Bans(); }
   // The same at all peers with the same orders and key.
-  uint64_t digest() const { return ledger_.digest() ^ (key_ ? key_->fingerprint() : 0); }
+  uint64_t digest() const { return ledger_.digest() ^ fingerprint(); }
+  uint64_t fingerprint() const { return key_ ? key_->fingerprint() : 0; }
 
   Ledger::Verdict add(const Order& order);
   // Takes a holder's key if it is the better one. If neither covers the other, a holder makes a third.
   void consider(wire::Key offered, Duration age);
   // REQUIRES: this is a holder, and the bans cover its present ones.
   void make_key(const Bans& bans);
+  // Returns them. The key goes too, so that any holder's is taken next.
+  std::vector<Order> forget_expulsions();
 
   // `handler` runs soon after each change.
   void on_change(std::function<void()> handler) { on_change_ = std::move(handler); }
+  bool is_saved() const { return file_.is_saved(); }
   Task<bool> is_saved_by(Time deadline) { return file_.is_saved_by(deadline); }
 
  private:

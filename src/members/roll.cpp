@@ -6,8 +6,7 @@
 namespace mosaic::members {
 namespace {
 
-// The holders that follow a member's id on the ring.
-constexpr size_t kRegistrars = 3;
+constexpr Duration kPassOnInterval = 5s;
 constexpr Duration kCheckInInterval = 10min;
 constexpr Duration kFirstLook = 100ms;
 // They fit one reply. A holder of a large network has about kRegistrars.
@@ -31,6 +30,14 @@ void keep_latest_of_each(std::vector<Sighting>& sightings) {
   sightings.erase(std::ranges::unique(sightings, {}, &Sighting::standing).begin(), sightings.end());
 }
 
+uint64_t digest_of(std::span<const dht::PeerInfo> runs) {
+  uint64_t digest = 0;
+  for (const dht::PeerInfo& run : runs) {
+    digest ^= static_cast<uint64_t>(run.incarnation);
+  }
+  return digest;
+}
+
 }  // namespace
 
 Roll::Roll(Runtime& runtime, transport::Rpc& rpc, const dht::Directory& directory, const Papers& papers)
@@ -45,6 +52,7 @@ Roll::Roll(Runtime& runtime, transport::Rpc& rpc, const dht::Directory& director
     request.reply(std::string(bytes_of(own_sighting())) + packed_sightings());
   });
   tasks_.spawn(keep_checking_in());
+  tasks_.spawn(keep_passing_on());
 }
 
 Sighting Roll::own_sighting() const {
@@ -60,6 +68,44 @@ std::string Roll::packed_sightings() const {
   return packed;
 }
 
+std::vector<dht::PeerInfo> Roll::registrars_of(const Sighting& member) const {
+  const auto place = ByteReader(bytes_of(member.standing.member)).read<dht::Key>();
+  std::vector<dht::PeerInfo> registrars = directory_.peers_near(place, kRegistrars + 1);
+  std::erase_if(registrars, [&](const dht::PeerInfo& peer) { return peer.id == member.peer; });
+  registrars.resize(std::min(registrars.size(), kRegistrars));
+  return registrars;
+}
+
+Task<> Roll::keep_passing_on() {
+  while (papers_.card().role == Role::hold) {
+    co_await Sleep(runtime_.clock, kPassOnInterval, kSlackOfChores);
+    co_await pass_on();
+  }
+}
+
+Task<> Roll::pass_on() {
+  std::map<dht::PeerId, wire::CheckIn> parcels;
+  std::map<MemberId, uint64_t> passed_to;
+  for (const auto& [member, sighting] : sightings_) {
+    const std::vector<dht::PeerInfo> registrars = registrars_of(sighting);
+    passed_to[member] = digest_of(registrars);
+    for (const dht::PeerInfo& registrar : registrars) {
+      if (passed_to[member] != passed_to_[member] && registrar.id != directory_.self().id) {
+        append(*parcels[registrar.id].mutable_passed_on(), sighting);
+      }
+    }
+  }
+  std::vector<Task<std::optional<transport::Reply>>> calls;
+  calls.reserve(parcels.size());
+  for (const auto& [id, parcel] : parcels) {
+    calls.push_back(rpc_.call(directory_.peer(id)->contact(), kCheckIn, parcel.SerializeAsString(), {.timeout = 2s}));
+  }
+  const auto replies = co_await when_all(runtime_.clock, std::move(calls));
+  if (std::ranges::all_of(replies, [](const auto& reply) { return reply.has_value(); })) {
+    passed_to_ = std::move(passed_to);
+  }
+}
+
 Task<> Roll::keep_checking_in() {
   while (!directory_.has_routes()) {
     co_await Sleep(runtime_.clock, kFirstLook, kFirstLook);
@@ -69,13 +115,10 @@ Task<> Roll::keep_checking_in() {
   request.set_run_number(papers_.run_number());
   request.set_peer(static_cast<uint64_t>(directory_.self().id));
   request.set_holds(!papers_.credentials().is_client);
-  const auto place = ByteReader(bytes_of(papers_.card().member())).read<dht::Key>();
   for (Duration after_failure = 1s;;) {
     std::vector<Task<std::optional<transport::Reply>>> calls;
-    for (const dht::PeerInfo& peer : directory_.peers_near(place, kRegistrars + 1)) {
-      if (peer.id != directory_.self().id && calls.size() < kRegistrars) {
-        calls.push_back(rpc_.call(peer.contact(), kCheckIn, request.SerializeAsString(), {.timeout = 2s}));
-      }
+    for (const dht::PeerInfo& peer : registrars_of(own_sighting())) {
+      calls.push_back(rpc_.call(peer.contact(), kCheckIn, request.SerializeAsString(), {.timeout = 2s}));
     }
     const auto replies = co_await when_all(runtime_.clock, std::move(calls));
     const auto taken = std::ranges::count_if(replies, [](const auto& reply) { return reply && !reply->body.empty(); });
@@ -89,29 +132,49 @@ bool Roll::take(const transport::Request& request) {
   wire::CheckIn told;
   const std::optional<Card> card = told.ParseFromString(request.body) ? unpack<Card>(told.card()) : std::nullopt;
   const transport::Incarnation run = request.from.incarnation;
+  if (!told.passed_on().empty() && role_of(run) == Role::hold) {
+    for (const Sighting& seen : list_in<Sighting>(told.passed_on())) {
+      if (const auto known = sightings_.find(seen.standing.member);
+          known == sightings_.end() || known->second.seen < seen.seen) {
+        keep(seen);
+      }
+    }
+    forget_oldest();
+    return true;
+  }
   if (!card || (role_of(run) != Role::hold && run != incarnation_of(*card, told.run_number())) ||
       !papers_.ledger().admits(*card)) {
     return false;
   }
-  const Sighting seen =
-      sighting_of(*card, dht::PeerId{told.peer()}, request.from.address, told.holds(), runtime_.clock);
+  keep(sighting_of(*card, dht::PeerId{told.peer()}, request.from.address, told.holds(), runtime_.clock));
+  forget_oldest();
+  return true;
+}
+
+void Roll::keep(const Sighting& seen) {
   const Sighting before = std::exchange(sightings_[seen.standing.member], seen);
   const auto day_of = [](const Sighting& sighting) { return sighting.seen / (24h / 1s); };
   if (before.standing != seen.standing || before.peer != seen.peer || day_of(before) != day_of(seen)) {
     file_.save_after(kSaveDelay);
   }
-  std::erase_if(sightings_, [&](const auto& entry) { return entry.second.seen < seen.seen - kForgottenAfter.count(); });
-  if (sightings_.size() > kMaxSightings) {
-    sightings_.erase(std::ranges::min_element(sightings_, {}, [](const auto& entry) { return entry.second.seen; }));
-  }
-  return true;
 }
 
-Task<std::vector<Sighting>> Roll::ask(std::vector<dht::PeerInfo> holders) {
+void Roll::forget_oldest() {
+  const int64_t long_ago = (runtime_.clock.calendar_time() - kForgottenAfter).time_since_epoch().count();
+  std::erase_if(sightings_, [&](const auto& entry) { return entry.second.seen < long_ago; });
+  while (sightings_.size() > kMaxSightings) {
+    sightings_.erase(std::ranges::min_element(sightings_, {}, [](const auto& entry) { return entry.second.seen; }));
+  }
+}
+
+Task<std::vector<Sighting>> Roll::ask(std::vector<dht::PeerInfo> holders, std::set<dht::PeerId>* answered) {
   std::vector<Sighting> all;
   size_t distinct = 0;
   co_await ask_each(&runtime_.clock, &rpc_, std::move(holders), kSightings,
-                    [&](const auto& /*holder*/, std::string_view reply) {
+                    [&](const auto& holder, std::string_view reply) {
+                      if (answered != nullptr) {
+                        answered->insert(holder.id);
+                      }
                       std::ranges::copy(list_in<Sighting>(reply), std::back_inserter(all));
                       // Three in four are repeats.
                       if (all.size() > distinct + (distinct / 4) + kMaxSightings) {

@@ -27,6 +27,8 @@ struct Sighting {
 // while it is off or a client, and whoever needs the list asks all holders.
 class Roll {
  public:
+  // The holders that follow a member's id on the ring.
+  static constexpr size_t kRegistrars = 3;
   static constexpr transport::Method kCheckIn{70, transport::Priority::background};
   static constexpr transport::Method kSightings{71, transport::Priority::write};
 
@@ -34,11 +36,17 @@ class Roll {
   Roll(Runtime& runtime, transport::Rpc& rpc, const dht::Directory& directory, const Papers& papers);
 
   Sighting own_sighting() const;
-  // The latest sighting of each card that these holders know, their own included. Silent holders are passed over.
-  Task<std::vector<Sighting>> ask(std::vector<dht::PeerInfo> holders);
-  Task<std::vector<Sighting>> ask_all() { return ask(directory_.peers_near({}, directory_.peer_count())); }
+  // The latest sighting of each card that these holders know, their own included. Silent holders are passed over, and
+  // the others are added to `answered`.
+  Task<std::vector<Sighting>> ask(std::vector<dht::PeerInfo> holders, std::set<dht::PeerId>* answered = nullptr);
+  // Sends each sighting to its registrars, if they have changed. It runs every few seconds, and a leaver calls it last.
+  Task<> pass_on();
 
  private:
+  std::vector<dht::PeerInfo> registrars_of(const Sighting& member) const;
+  Task<> keep_passing_on();
+  void keep(const Sighting& seen);
+  void forget_oldest();
   Task<> keep_checking_in();
   bool take(const transport::Request& request);
   std::string packed_sightings() const;
@@ -48,6 +56,8 @@ class Roll {
   const dht::Directory& directory_;
   const Papers& papers_;
   std::map<MemberId, Sighting> sightings_;
+  // A digest of the runs that are known to have each.
+  std::map<MemberId, uint64_t> passed_to_;
   KeptFile file_;
   TaskScope tasks_;
 };

@@ -123,11 +123,21 @@ Task<> Sponsor::answer(transport::Request request) {
   wire::RedeemRequest asked;
   asked.ParseFromString(request.body);
   auto& all = *tickets_.mutable_tickets();
-  const auto ticket = all.begin() + place_of(ByteReader(asked.invite()).read<InviteId>());
+  const auto invite = ByteReader(asked.invite()).read<InviteId>();
+  auto ticket = all.begin() + place_of(invite);
   const Secret secret = ticket != all.end() ? ByteReader(ticket->secret()).read<Secret>() : Secret();
   const std::optional<PublicKey> key = unpack<PublicKey>(open_under(secret, asked.member_key()).value_or(""));
   if (ticket == all.end() || !key) {
     request.reply({});
+    co_return;
+  }
+  bool knows_all_orders = true;
+  if (catch_up_) {
+    knows_all_orders = co_await catch_up_();
+  }
+  // Tickets may have come and gone meanwhile.
+  ticket = all.begin() + place_of(invite);
+  if (ticket == all.end()) {
     co_return;
   }
   const Card card = card_of(*ticket, *key);
@@ -135,6 +145,10 @@ Task<> Sponsor::answer(transport::Request request) {
   welcome.set_refusal(refusal_of(*ticket, card.member()));
   if (welcome.refusal() == wire::Welcome::NONE) {
     if (!has_used(*ticket, card.member())) {
+      // An earlier user may have been expelled. A first use is safe, and lets a last survivor find company.
+      if (!knows_all_orders && !ticket->members().empty()) {
+        co_return;
+      }
       append(*ticket->mutable_members(), card.member());
       file_.save_after(0s);
     }
@@ -178,8 +192,8 @@ Task<search::Outcome<Admission>> redeem(Runtime* runtime, Ticket ticket, Seed se
     co_return admission;
   }
   co_return Failure{Failure::Kind::busy,
-                    fmt::format("the peer at {}, which made this invite, does not answer. It must run while the invite "
-                                "is first used",
+                    fmt::format("the peer at {}, which made this invite, does not answer. It must run, and reach "
+                                "its network, while the invite is first used",
                                 sponsor.text())};
 }
 

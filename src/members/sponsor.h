@@ -23,6 +23,12 @@ class Sponsor {
   // Fails unless the stewards have made this peer a sponsor. The ticket is durable on return.
   Task<search::Outcome<Ticket>> make_ticket(Terms terms, Time deadline);
   bool has_made(const InviteId& invite) const { return place_of(invite) < tickets_.tickets_size(); }
+  // `catch_up` fetches the orders that this peer has missed, and is false if no holder could tell. Setting it drops
+  // the requests that are under way.
+  void before_admitting(std::function<Task<bool>()> catch_up) {
+    answering_.cancel_all();
+    catch_up_ = std::move(catch_up);
+  }
 
  private:
   // Past the last if there is no such ticket.
@@ -35,6 +41,7 @@ class Sponsor {
   const Papers& papers_;
   wire::TicketsFile tickets_;
   KeptFile file_;
+  std::function<Task<bool>()> catch_up_;
   TaskScope answering_;
 };
 

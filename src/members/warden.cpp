@@ -11,8 +11,6 @@
 namespace mosaic::members {
 namespace {
 
-constexpr transport::Method kSeats{72, transport::Priority::write};
-
 constexpr Duration kGapBetweenCuts = 1s;
 // Each holder waits up to a second longer for every holder that there is, so about one steps in each second.
 constexpr Duration kStepInAfter = 10s;
@@ -74,7 +72,14 @@ Task<bool> Warden::cut_once() {
   Bans bans = before;
   std::ranges::copy(ledger.expulsions() | std::views::keys, std::inserter(bans.expulsions, bans.expulsions.end()));
   if (bans.expulsions != before.expulsions) {
-    for (const Sighting& seen : co_await roll_.ask_all()) {
+    const Census found = co_await census();
+    const bool is_urgent = std::ranges::any_of(ledger.expulsions(), [&](const auto& order) {
+      return !before.expulsions.contains(order.first) && order.second.expulsion().at_once();
+    });
+    if (!found.knows_all_holders() && !is_urgent) {
+      co_return false;
+    }
+    for (const Sighting& seen : found.roll) {
       const Dismissed holder{seen.standing, seen.peer};
       if (seen.holds != 0 && bans.shuts_out(holder, ledger) && !before.shuts_out(holder, ledger)) {
         bans.spared.insert(holder);
@@ -90,7 +95,7 @@ Task<bool> Warden::cut_once() {
     }
   }
   bans = bans.joined_with(at_once, ledger);
-  cut_what_can_go(bans, ranges, std::bind_front(&Warden::is_down, this));
+  cut_what_can_go(bans, ranges, std::bind_front(&Warden::is_down, this), dht_.directory().peers().owing_records());
   // Another's cut meanwhile would make this one's counts wrong.
   if (papers_.digest() != digest || before.covers(bans, ledger)) {
     co_return false;

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "dht/dht.h"
-#include "members/roll.h"
+#include "members/census.h"
 
 namespace mosaic::members {
 
@@ -19,6 +19,7 @@ class Warden {
   void stand_by();
   // Whether others would take a key from this peer.
   bool may_act() const;
+  Task<Census> census() { return take_census(&runtime_.clock, &rpc_, &dht_.directory(), &roll_, &papers_.ledger()); }
 
  private:
   bool has_work() const;

@@ -1,11 +1,13 @@
 """Invites that run out, expulsions, blocks and stewards, as their users meet them."""
 
 import json
+import os
 import random
+import signal
 import struct
 import subprocess
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import pytest
 
@@ -175,6 +177,20 @@ def test_invites_run_out(stewarded, volunteers, monkeypatch):
         wait_for(lambda: is_ready(member), "a restart on the used invite")
 
 
+def test_a_refused_invite_does_not_replace_the_one_by_which_a_member_joined(stewarded, volunteers):
+    with stewarded(3) as network:
+        holder = network.peers[0]
+        brief = holder.ask("invite", "--expires", "1s")
+        member, process = volunteers("member", holder.ask("invite")["invite"], "--client-only")
+        wait_for(lambda: is_ready(member) and time.time() > brief["expires"], "the member, and the invite's end")
+        process.terminate()
+        process.wait()
+        assert volunteers("member", brief["invite"])[1].wait(60) == SHUT_OUT
+        again, process = volunteers("member", "")
+        wait_for(lambda: is_ready(again) or process.poll() is not None, "the start without an invite")
+        assert process.poll() is None
+
+
 def test_guests_of_a_closed_network_cannot_invite_recover_or_import(stewarded, volunteers, tmp_path):
     with stewarded(3) as network:
         holder = network.peers[0]
@@ -248,11 +264,42 @@ def test_blocks_hide_everywhere_and_erase_thumbnails(stewarded, volunteers):
         assert has_thumbnail(illegal, museum)
 
 
-def test_a_founder_without_a_home_gets_the_steward_key_in_its_data_folder(tmp_path, monkeypatch):
+def test_a_peer_that_missed_a_block_neither_shows_nor_takes_the_image(stewarded, volunteers):
+    def first_verdict(peer, path):
+        answers = []
+
+        def is_given():
+            with suppress(ConnectionError):
+                answers.append(peer.request("POST", path, picture(1), "application/octet-stream"))
+            return answers and answers[-1].status != 503
+
+        wait_for(is_given, "an answer other than busy")
+        return answers[-1]
+
+    with stewarded(3) as network:
+        holder = network.peers[0]
+        far_client = ("client", holder.ask("invite")["invite"], "--client-only", "--impair-delay-ms", "100")
+        client, process = volunteers(*far_client)
+        image = Client(holder.url, holder.token).publish(picture(1))
+        wait_for(lambda: first_verdict(client, "/v1/search").json()["results"], "the client to find the image")
+        os.kill(client.pid, signal.SIGSTOP)
+        holder.run("block", "--image", image, "--reason", "court order")
+        time.sleep(10)
+        os.kill(client.pid, signal.SIGCONT)
+        assert first_verdict(client, "/v1/images").status == 403
+        assert first_verdict(client, "/v1/search").json()["results"] == []
+
+        process.terminate()
+        process.wait()
+        (client.data / "orders").write_bytes(b"damaged")
+        assert first_verdict(volunteers(*far_client)[0], "/v1/images").status == 403
+
+
+def test_a_founder_without_a_home_gets_the_steward_key_beside_its_data_folder(tmp_path, monkeypatch):
     (tmp_path / "file").touch()
     monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path / "file"))
-    key = tmp_path / "data/steward.key"
-    assert str(key) in mosaic("init", "--data", key.parent).stderr
+    key = tmp_path / "data.steward.key"
+    assert str(key) in mosaic("init", "--data", tmp_path / "data").stderr
     assert key.stat().st_mode & 0o777 == 0o600
 
 

@@ -46,9 +46,9 @@ Community::Peer& Community::join(const Ticket& ticket, bool is_stubborn) {
 
 void Community::start(Peer& peer, size_t founding_peers) {
   Runtime& runtime = peer.host.runtime();
-  std::vector<Address> contacts;
+  std::vector<Address> contacts = peer.contacts;
   for (const Peer& other : peers | std::views::take(3)) {
-    if (&other != &peer) {
+    if (&other != &peer && peer.contacts.empty()) {
       contacts.push_back(other.host.address());
     }
   }
@@ -94,17 +94,25 @@ void Community::settle() {
   } while (!std::ranges::all_of(peers, is_settled));
 }
 
+void Community::cut_off(const std::vector<size_t>& numbers) {
+  std::array<std::vector<Address>, 2> sides;
+  for (size_t number = 0; number < peers.size(); ++number) {
+    sides.at(std::ranges::count(numbers, number)).push_back(peers[number].host.address());
+  }
+  world.fabric().partition(sides[0], sides[1]);
+}
+
 Order Community::draft(Peer& at, Expellees expellees) {
-  const std::vector<Sighting> roll = world.run(at.duties->roll().ask_all());
   wire::Order order = at.ledger().next_order();
-  *order.mutable_expulsion() = *draft_expulsion(std::move(expellees), roll, at.ledger(), at.node->dht().directory());
+  *order.mutable_expulsion() = *world.run(at.duties->draft(std::move(expellees)));
   return signed_by(order, {steward});
 }
 
-void Community::give(Peer& at, const Order& order) {
-  const auto failure = world.run(at.duties->submit(order, at.host.clock().now() + 1min));
-  EXPECT_EQ(failure.value_or(search::Failure()).message, "");
+std::string Community::submit(Peer& at, const Order& order) {
+  return world.run(at.duties->submit(order, at.host.clock().now() + 1min)).value_or(search::Failure()).message;
 }
+
+void Community::give(Peer& at, const Order& order) { EXPECT_EQ(submit(at, order), ""); }
 
 bool Community::asks(Peer& from, Peer& to, transport::Method method, std::string body) {
   return world.run(from.node->rpc().call(to.node->rpc().self(), method, std::move(body), {.timeout = 50ms}))

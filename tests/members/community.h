@@ -12,6 +12,8 @@
 
 namespace mosaic::members {
 
+using ::testing::IsSubstring;
+
 class Community : public ::testing::Test {
  protected:
   struct Peer {
@@ -20,6 +22,8 @@ class Community : public ::testing::Test {
 
     simulated::Host& host;
     Credentials credentials;
+    // Empty for the first three peers.
+    std::vector<Address> contacts;
     // It neither hands over nor ends when it is expelled.
     bool is_stubborn = false;
     std::optional<Fate> fate;
@@ -41,8 +45,12 @@ class Community : public ::testing::Test {
   void start(Peer& peer, size_t founding_peers = 0);
   static void cut_power(Peer& peer);
   void settle();
+  // From all others that have been added.
+  void cut_off(const std::vector<size_t>& numbers);
 
   Order draft(Peer& at, Expellees expellees);
+  // The failure's message, or nothing.
+  std::string submit(Peer& at, const Order& order);
   void give(Peer& at, const Order& order);
   void expel(Peer& at, Expellees expellees) { give(at, draft(at, std::move(expellees))); }
   static Expellees only(Peer& peer) { return {.peers = {peer.node->dht().self().id}}; }

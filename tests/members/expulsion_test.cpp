@@ -112,8 +112,8 @@ TEST_F(Expulsions, ExpulsionsInQuickSuccessionLeaveEnoughCopies) {
 
 TEST_F(Expulsions, TwoSidesOfAPartitionEndWithAKeyThatNeitherSideHad) {
   found(12, 2);
-  const std::array orders{draft(peers[0], {.peers = only(peers[10]).peers, .at_once = true}),
-                          draft(peers[1], {.peers = only(peers[11]).peers, .at_once = true})};
+  const std::array orders{draft(peers[0], {.peers = only(peers[10]).peers, .at_once = true, .drops_unknown = true}),
+                          draft(peers[1], {.peers = only(peers[11]).peers, .at_once = true, .drops_unknown = true})};
   std::array<std::vector<Address>, 2> sides{{{peers[11].host.address()}, {peers[10].host.address()}}};
   for (size_t number = 0; number < 10; ++number) {
     sides.at(number % 2).push_back(peers[number].host.address());
@@ -195,7 +195,7 @@ TEST_F(Expulsions, TheMembersOfAnExpelledSponsorStay) {
   EXPECT_TRUE(asks(guest, peers[1]));
 }
 
-TEST_F(Expulsions, HoldersThatJoinedAfterTheDraftHandOverFirst) {
+TEST_F(Expulsions, HoldersThatAnOrderInForceDoesNotKeepHandOverFirst) {
   found(4);
   const Order closing = draft(peers[0], {});
   for (int count = 0; count < 8; ++count) {
@@ -203,6 +203,9 @@ TEST_F(Expulsions, HoldersThatJoinedAfterTheDraftHandOverFirst) {
   }
   write_entries();
   world.run_for(3min);
+  EXPECT_PRED_FORMAT2(IsSubstring, "draft it again", submit(peers[0], closing));
+  ASSERT_FALSE(peers[0].ledger().is_closed());
+  peers[0].papers->add(closing);
   give(peers[0], closing);
   for (int seconds = 0; seconds < 120; ++seconds) {
     ASSERT_GE(fewest_copies(), dht::kMinCopies);
@@ -211,6 +214,73 @@ TEST_F(Expulsions, HoldersThatJoinedAfterTheDraftHandOverFirst) {
   for (Peer& peer : peers | std::views::drop(4)) {
     EXPECT_EQ(peer.fate.value().kind, Fate::Kind::not_admitted);
     EXPECT_FALSE(is_in(peer));
+  }
+}
+
+TEST_F(Expulsions, ACutOffPeerNeitherDraftsNorTakesAClosing) {
+  found(10);
+  const std::array orders{draft(peers[0], {}), draft(peers[0], {.at_once = true})};
+  cut_off({0});
+  for (const Order& order : orders) {
+    const auto again = world.run(peers[0].duties->draft({.at_once = order.text().expulsion().at_once()}));
+    ASSERT_FALSE(again);
+    EXPECT_EQ(again.failure().kind, search::Failure::Kind::busy);
+    EXPECT_PRED_FORMAT2(IsSubstring, "--now --drop-unknown", submit(peers[0], order));
+    world.run_for(1min);
+  }
+  EXPECT_FALSE(peers[0].ledger().is_closed());
+
+  EXPECT_PRED_FORMAT2(IsSubstring, "in force at this peer",
+                      submit(peers[0], draft(peers[0], {.at_once = true, .drops_unknown = true})));
+  EXPECT_FALSE(peers[0].papers->bans().expulsions.empty());
+}
+
+TEST_F(Expulsions, TwoPeersThatMissedTheNewHoldersDoNotClose) {
+  found(4);
+  const Order closing = draft(peers[0], {.at_once = true});
+  Peer& newcomer = add();
+  cut_off({0, 3});
+  start(newcomer);
+  world.run_for(10s);
+  EXPECT_PRED_FORMAT2(IsSubstring, "some ranges do not answer", submit(peers[0], closing));
+}
+
+TEST_F(Expulsions, APeerThatIsCutOffWithTheOrderMakesNoKey) {
+  found(10);
+  const Order order = draft(peers[0], only(peers[9]));
+  cut_off({0});
+  peers[0].papers->add(order);
+  world.run_for(1min);
+  EXPECT_TRUE(peers[0].papers->bans().expulsions.empty());
+  world.fabric().heal();
+  world.run_for(1min);
+  EXPECT_FALSE(is_in(peers[9]));
+}
+
+TEST_F(Expulsions, AHolderIsSparedWhileItHandsInRecords) {
+  found(7, 1);
+  dht::Directory& directory = peers[6].node->dht().directory();
+  directory.declare_owing_records(true);
+  world.run_for(1s);
+  expel(peers[0], only(peers[6]));
+  EXPECT_TRUE(is_in(peers[6]));
+  directory.declare_owing_records(false);
+  world.run_for(10s);
+  EXPECT_FALSE(is_in(peers[6]));
+}
+
+TEST_F(Expulsions, AllEndWithOneKeyAfterAClosingIsRevoked) {
+  found(5);
+  const Order change = signed_by(naming_stewards(peers[0].ledger(), key_number(2)), {steward, key_number(2)});
+  cut_off({0});
+  expel(peers[1], {});
+  EXPECT_PRED_FORMAT2(IsSubstring, "might revoke", submit(peers[0], change));
+  peers[0].papers->add(change);
+  world.fabric().heal();
+  world.run_for(1min);
+  for (const Peer& peer : peers) {
+    EXPECT_FALSE(peer.ledger().is_closed());
+    EXPECT_EQ(peer.papers->digest(), peers[0].papers->digest());
   }
 }
 

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "dht/context.h"
 #include "dht/gossip/fact_store.h"
 #include "dht/routing.pb.h"
@@ -51,6 +53,24 @@ TEST_F(Tickets, EachRefusalSaysWhy) {
   EXPECT_EQ(refusal(early, ticket), "this invite is unknown to the peer that it names");
 }
 
+TEST_F(Tickets, ASponsorThatMissedAnExpulsionDoesNotAdmitByThatInviteAgain) {
+  found(6);
+  const Ticket used = ticket_from(peers[0], {.role = Role::search, .uses = 5});
+  const Ticket unused = ticket_from(peers[0], {});
+  Peer& expelled = join(used);
+  settle();
+  Peer& returner = add();
+  Peer& newcomer = add();
+  cut_off({0, 7, 8});
+  expel(peers[1], only(expelled));
+  EXPECT_FALSE(world.run(redeem_for(returner, used)));
+  EXPECT_TRUE(world.run(redeem_for(newcomer, unused)));
+  world.fabric().heal();
+  const auto outcome = world.run(redeem_for(returner, used));
+  ASSERT_FALSE(outcome);
+  EXPECT_PRED_FORMAT2(IsSubstring, "ended by an expulsion", outcome.failure().message);
+}
+
 class Guests : public Community {
  protected:
   Peer& guest_who_may(Role role) {
@@ -87,6 +107,24 @@ TEST_F(Guests, HoldersRefuseWhatARoleDoesNotAllow) {
     EXPECT_FALSE(imports(*guest));
   }
   EXPECT_TRUE(imports(peers[1]));
+}
+
+// An open bug: journal/bugs/guest-deletes-postings.md
+TEST_F(Guests, TheyCannotDeleteAnothersPosting) {
+  found(4);
+  Peer& guest = guest_who_may(Role::publish);
+  const storage::PostingId id{.image = dht::Key{1}};
+  const auto write = [&](Peer& peer, const storage::Posting& posting) {
+    dht::Batch batch;
+    posting.add_to(batch, index::kFirstWord);
+    return world.run(peer.node->dht().write(batch, {.deadline = peer.host.clock().now() + 20s})).status;
+  };
+  constexpr auto kSaved = dht::WriteResult::Status::saved;
+  ASSERT_EQ(write(peers[0], {id, dht::Version{2}, storage::PostingValue()}), kSaved);
+  const bool is_overwritten = write(guest, {id, dht::Version{4}, storage::PostingValue{.code = {99}}}) == kSaved;
+  const bool is_deleted = write(guest, {id, dht::Version{6}, std::nullopt}) == kSaved;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_overwritten), "is_overwritten");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_deleted), "is_deleted");
 }
 
 TEST_F(Guests, TheirNewsIsNotBelieved) {

@@ -34,7 +34,14 @@ class StewardFaults(Faults):
     _own_numbers = itertools.count(FIRST_WIDE)  # The load asks for none of these.
 
     def menu(self) -> list[Callable[[], None]]:
-        return [self.expel_holders, self.expel_a_sleeper, self.expel_unheard, self.expel_before_a_crash, self.block]
+        return [
+            self.expel_holders,
+            self.expel_a_sleeper,
+            self.expel_unheard,
+            self.expel_at_a_stale_peer,
+            self.expel_before_a_crash,
+            self.block,
+        ]
 
     def expel_holders(self) -> None:
         """Three of one range at once."""
@@ -59,6 +66,19 @@ class StewardFaults(Faults):
             with self._cut_off(absent):
                 self._order(steward, "expel", *ids)
                 self._endure_cut([absent.machine])
+
+    def expel_at_a_stale_peer(self) -> None:
+        """A peer takes no expulsion while it is cut off. It is asked again as soon as it wakes from a pause."""
+        victims = self._partners(1)
+        with self._ending(victims) as steward:
+            ids = self._ids_of(victims)
+            with self._cut_off(steward):
+                done = self._network.command(steward, "expel", *ids, "--now", "--patience", "1")
+                self._recorder.mark("expectation", what="a cut-off peer answers busy", met='"busy"' in done.stdout)
+                self._signal("pause", [steward], signal.SIGSTOP)
+            time.sleep(LEASE_S)
+            self._wake([steward])
+            self._order(steward, "expel", *ids)
 
     def expel_before_a_crash(self) -> None:
         """All crash, and one returns on a folder from before the expulsion."""

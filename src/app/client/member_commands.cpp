@@ -27,6 +27,7 @@ struct Arguments {
   std::optional<unsigned> need;
   std::string reason;
   bool now = false;
+  bool drop_unknown = false;
   std::filesystem::path file;
 };
 
@@ -123,11 +124,20 @@ void order(const PeerOptions& peer, const Arguments& given, Json wish, const std
   }
 }
 
+Json expulsion_of(const Arguments& given) {
+  Json wish = {{"kind", "expel"}, {"invites", given.invites}, {"now", given.now}};
+  // A peer of version 0.5.0 refuses the field.
+  if (given.drop_unknown) {
+    wish["drop_unknown"] = true;
+  }
+  return wish;
+}
+
 void expel(const PeerOptions& peer, const Arguments& given) {
   if (given.members.empty() && given.invites.empty()) {
     throw std::runtime_error("give a member's id or key, or --invite ID; `mosaic members` lists them");
   }
-  Json wish = {{"kind", "expel"}, {"invites", given.invites}, {"now", given.now}};
+  Json wish = expulsion_of(given);
   for (const std::string& member : given.members) {
     wish[member.size() > kPeerIdDigits ? "members" : "peers"].push_back(member);
   }
@@ -194,7 +204,7 @@ class Commands {
       order(peer, given, {{"kind", "sponsor"}}, "The peer may now invite.");
     }));
     add_now(as_order(add(group, "close", "End the standing invite, and keep its members", [](auto& peer, auto& given) {
-      order(peer, given, {{"kind", "expel"}, {"now", given.now}}, "The network is closed.");
+      order(peer, given, expulsion_of(given), "The network is closed.");
     })));
     with_file(add_offline(group, "show", "Say what an order in a file would do",
                           [](const Arguments& given) { return describe_order(given.file); }));
@@ -235,6 +245,8 @@ class Commands {
   void with_file(CLI::App& command) { command.add_option("FILE", given_->file, "The order")->required(); }
   void add_now(CLI::App& command) {
     command.add_flag("--now", given_->now, "Spare no holder, even if data is lost with it");
+    command.add_flag("--drop-unknown", given_->drop_unknown,
+                     "Go on though members that only silent holders know may be shut out too");
   }
   static void add_list(CLI::App& command, const char* name, std::vector<std::string>& values, const char* help,
                        const char* type) {

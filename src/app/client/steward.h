@@ -18,7 +18,7 @@ struct StewardOptions {
 std::string own_steward_key(const StewardOptions& steward);
 
 // `wish` is the body of POST /v1/orders/draft. Returns the answer of POST /v1/orders, or nothing with `out`.
-// In a network that has no stewards yet, this key becomes the steward first.
+// In a network that has no stewards yet, this key becomes the steward first, if the peer allows that.
 std::optional<Json> give_order(PeerClient& peer, const StewardOptions& steward, const Json& wish);
 // Needs no peer. Returns what the order says.
 std::string sign_order(const StewardOptions& steward, const std::filesystem::path& file);

@@ -39,6 +39,9 @@ struct Route {
   std::optional<std::string_view> public_parameters{};
 
   bool changes_something() const { return needs_token && method != "GET"; }
+  bool heeds_blocks() const {
+    return (needs_network && !changes_something()) || handler == publish_image || handler == edit_listing;
+  }
 };
 
 Reply get_openapi(Call /*call*/) {
@@ -396,10 +399,6 @@ Reply Api::dispatch(HttpRequest request, double client_share) {
   if (route.needs_network && !site_.node.dht().directory().has_routes()) {
     co_return Failure{Failure::Kind::busy, "this peer has not found its network yet; /v1/status says why"};
   }
-  if (route.needs_network && !route.changes_something() && !has_heard_orders(site_) &&
-      !co_await hears_orders_by(&site_, call.deadline())) {
-    co_return Failure{Failure::Kind::busy, "this peer has yet to hear from its network; /v1/status says why"};
-  }
   // A client in a hurry can be answered busy by a network that is well.
   const bool tells_of_health = route.body == Body::image && call.time_limit >= route.time_limit;
   if (route.changes_something()) {
@@ -410,7 +409,8 @@ Reply Api::dispatch(HttpRequest request, double client_share) {
     }
   }
   const std::function<bool()> is_awaited = call.is_awaited;
-  Outcome<HttpResponse> response = co_await route.handler(std::move(call));
+  Outcome<HttpResponse> response = co_await (route.heeds_blocks() ? answer_by_all_orders(route.handler, std::move(call))
+                                                                  : route.handler(std::move(call)));
   if (tells_of_health &&
       (response || (response.failure().kind == Failure::Kind::busy && (!is_awaited || is_awaited())))) {
     site_.health.note_answer(route.needs_token ? HealthWatch::Request::publish : HealthWatch::Request::search,

@@ -5,7 +5,6 @@
 #include "app/http/peer_id.h"
 #include "app/peer/invite.h"
 #include "members/duties.h"
-#include "members/expulsion_draft.h"
 #include "members/packed.h"
 #include "search/hex.h"
 
@@ -127,7 +126,8 @@ std::optional<members::Expellees> read_wish(Wish wish, members::Duties& duties, 
     expellees = {{peers.begin(), peers.end()},
                  wish.take_list("members", from_hex<members::MemberId>),
                  wish.take_list("invites", parse_invite_id),
-                 wish.take<bool>("now")};
+                 wish.take<bool>("now"),
+                 wish.take<bool>("drop_unknown")};
   } else if (kind == "block" || kind == "unblock") {
     members::wire::Order::Block& block = *order.mutable_block();
     block.set_images(pack_set(wish.take_list("images", search::ImageId::parse)));
@@ -141,6 +141,17 @@ std::optional<members::Expellees> read_wish(Wish wish, members::Duties& duties, 
   }
   wish.require_all_taken();
   return expellees;
+}
+
+Task<bool> is_informed_by(const members::Member* member, Clock* clock, Time deadline) {
+  while (!member->is_informed() && clock->now() < deadline) {
+    co_await Sleep(*clock, 5ms);
+  }
+  co_return clock->now() < deadline;
+}
+
+Failure uninformed() {
+  return {Failure::Kind::busy, "this peer has yet to hear from its network; /v1/status says why"};
 }
 
 }  // namespace
@@ -231,6 +242,7 @@ Reply draft_order(Call call) {
     co_return *failure;
   }
   members::Duties& duties = call.site.members;
+  co_await duties.catch_up();
   members::wire::Order text = duties.ledger().next_order();
   std::optional<members::Expellees> expellees;
   try {
@@ -239,9 +251,8 @@ Reply draft_order(Call call) {
     co_return bad_request(error.what());
   }
   if (expellees) {
-    const std::vector<members::Sighting> roll = co_await duties.roll().ask_all();
     expellees->is_own_invite = std::bind_front(&members::Sponsor::has_made, &duties.member().sponsor());
-    auto expulsion = draft_expulsion(std::move(*expellees), roll, duties.ledger(), call.site.node.dht().directory());
+    auto expulsion = co_await duties.draft(std::move(*expellees));
     if (!expulsion) {
       co_return expulsion.failure();
     }
@@ -275,14 +286,29 @@ Reply submit_order(Call call) {
   co_return json_response({{"in_force", true}, {"handing_over", std::move(handing_over)}});
 }
 
-bool has_heard_orders(const Site& site) { return site.members.member().is_informed(); }
-
-Task<bool> hears_orders_by(const Site* site, Time deadline) {
-  while (!has_heard_orders(*site) && site->runtime.clock.now() < deadline) {
-    co_await Sleep(site->runtime.clock, 5ms);
+Reply answer_by_all_orders(Reply (*handler)(Call), Call call) {
+  Clock& clock = call.site.runtime.clock;
+  members::Member& member = call.site.members.member();
+  const Time deadline = call.deadline();
+  if (!member.is_informed()) {
+    if (!co_await is_informed_by(&member, &clock, deadline)) {
+      co_return uninformed();
+    }
+    call.time_limit = deadline - clock.now();
   }
-  co_return has_heard_orders(*site);
+  const uint64_t gaps_before = member.exchange().gaps_filled();
+  Outcome<HttpResponse> response = co_await handler(std::move(call));
+  // The request's own calls may have been the first that anyone answered.
+  if (!member.is_informed()) {
+    co_await is_informed_by(&member, &clock, deadline);
+  }
+  if (!member.is_informed() || member.exchange().gaps_filled() != gaps_before) {
+    co_return uninformed();
+  }
+  co_return response;
 }
+
+Task<> pass_on_members(Site& site) { return site.members.roll().pass_on(); }
 
 std::optional<Failure> refuse_searcher(const Site& site) {
   return site.members.member().role() == Role::search ? refuse_guest(site) : std::nullopt;

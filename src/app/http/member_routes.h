@@ -11,9 +11,10 @@ Reply list_blocks(Call call);
 Reply draft_order(Call call);
 Reply submit_order(Call call);
 
-// Until then, this run may not know all blocks.
-bool has_heard_orders(const Site& site);
-Task<bool> hears_orders_by(const Site* site, Time deadline);
+// The handler's answer, or `busy` if that may rest on blocks that were out of date.
+Reply answer_by_all_orders(Reply (*handler)(Call), Call call);
+// For a peer that has left: tells others of the members that it knows.
+Task<> pass_on_members(Site& site);
 // Why this peer's role allows no request but to read, or none but to read and publish.
 std::optional<Failure> refuse_searcher(const Site& site);
 std::optional<Failure> refuse_guest(const Site& site);

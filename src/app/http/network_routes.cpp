@@ -170,6 +170,7 @@ Reply leave_network(Call call) {
     const bool timed_out = call.site.runtime.clock.now() >= deadline;
     co_return Failure{timed_out ? Failure::Kind::busy : Failure::Kind::forbidden, std::move(*reason)};
   }
+  co_await pass_on_members(call.site);
   call.site.note_leaving();
   call.site.runtime.log.info("left the network");
   HttpResponse response = json_response({{"left", true}});

@@ -10,8 +10,10 @@ bool obtain_card(real::Process& process, Membership& membership, const std::file
   if (!invite.ticket || (membership.admission && membership.admission->card.invite() == invite.ticket->invite)) {
     return true;
   }
-  // A key that was lost in a crash would cost a use.
-  membership.save(data);
+  // A key that was lost in a crash would cost a use. The invite by which it joined stays until the new one has worked.
+  Membership meanwhile = membership;
+  meanwhile.invite = membership.earlier_invite.value_or(invite);
+  meanwhile.save(data);
   const auto admission = run_to_end(
       process, members::redeem(&process.runtime(), *invite.ticket, membership.member_seed, invite.contacts.front()));
   if (admission && *admission) {

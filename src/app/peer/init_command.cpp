@@ -47,12 +47,28 @@ Invite choose_invite(const InitSettings& settings, const std::optional<Membershi
   return invite;
 }
 
+// Not inside, since a data folder may be deleted or lost.
+std::filesystem::path make_steward_key_beside(const std::filesystem::path& data) {
+  const std::filesystem::path file = std::filesystem::absolute(data / "").lexically_normal().parent_path() +=
+      ".steward.key";
+  try {
+    read_or_make_steward_key(file);
+  } catch (const std::system_error& error) {
+    throw std::runtime_error(fmt::format(
+        "{}. Choose a place for the steward's key, outside the data folder, with --steward-key FILE", error.what()));
+  }
+  return file;
+}
+
 std::filesystem::path choose_steward_key(const InitSettings& settings) {
   try {
     read_or_make_steward_key(settings.steward_key);
   } catch (const std::system_error&) {
+    if (!settings.steward_key.empty()) {
+      throw;
+    }
     // A service's user has no home to write to.
-    return settings.steward_key.empty() ? settings.data / "steward.key" : settings.steward_key;
+    return make_steward_key_beside(settings.data);
   }
   return steward_key_file(settings.steward_key);
 }

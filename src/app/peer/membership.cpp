@@ -95,7 +95,8 @@ members::Credentials Membership::credentials(bool is_client) const {
           .network_secret = invite.ticket ? std::nullopt : std::optional(invite.secret),
           .admission = admission,
           .is_client = is_client,
-          .first_order = first_order};
+          .first_order = first_order,
+          .is_founder = founder};
 }
 
 RightToFound RightToFound::grant(const std::filesystem::path& data, size_t peers) {

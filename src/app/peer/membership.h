@@ -70,6 +70,8 @@ struct Membership {
   std::optional<members::Admission> admission;
   // The founder's, which names the first steward.
   std::string first_order;
+  // The one by which it joined, if this start has given another. It is not saved.
+  std::optional<Invite> earlier_invite;
 
   members::Credentials credentials(bool is_client) const;
 

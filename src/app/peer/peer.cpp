@@ -62,6 +62,9 @@ Membership find_membership(const PeerSettings& settings) {
     throw std::runtime_error(
         fmt::format("{} holds data of another network than the invite's; give another --data", settings.data.string()));
   }
+  if (membership->joined) {
+    membership->earlier_invite = membership->invite;
+  }
   membership->invite = invite;
   return *membership;
 }
@@ -321,7 +324,9 @@ std::optional<NextRun> run_once(PeerSettings settings, bool stands_by, Router& r
   if (!obtain_card(process, membership, settings.data) || must_end) {
     return std::nullopt;
   }
-  const members::Credentials credentials = membership.credentials(options.dht.client_only);
+  members::Credentials credentials = membership.credentials(options.dht.client_only);
+  credentials.first_steward = settings.first_steward;
+  credentials.is_rejoining = settings.rejoin;
   members::Papers papers(runtime, credentials);
   if (papers.card().role != members::Role::hold && !options.dht.client_only) {
     return NextRun{.is_guest = true};

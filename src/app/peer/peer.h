@@ -24,6 +24,7 @@ struct PeerSettings {
   std::string public_http;
   std::vector<std::string> allowed_origins;
   std::string invite;
+  std::optional<members::PublicKey> first_steward;
   std::filesystem::path token_file;
   std::filesystem::path publisher_key_file;
   // What the data folder is to remember for later starts.

@@ -1,0 +1,64 @@
+#include "tests/members/community.h"
+
+namespace mosaic::members {
+namespace {
+
+class Orders : public Community {
+ protected:
+  static constexpr search::ImageId kImage{.tail = 1};
+
+  Order block_at(Peer& peer, std::vector<search::ImageId> images = {kImage}, bool lifts = false) {
+    wire::Order order = blocking(peer.ledger(), std::move(images), lifts);
+    order.set_reason(std::string(kMaxReasonBytes, 'r'));
+    return signed_by(order, {steward});
+  }
+};
+
+TEST_F(Orders, AnAcknowledgedOneIsOnThreeDisks) {
+  world.fabric().set_all_links({.delay = 50ms});
+  found(5);
+  give(peers[1], block_at(peers[1]));
+  std::ranges::for_each(peers, cut_power);
+  EXPECT_GE(std::ranges::count_if(
+                peers,
+                [](Peer& peer) {
+                  return Papers(peer.host.runtime(), peer.credentials).ledger().blocks().images.contains(kImage);
+                }),
+            3);
+}
+
+TEST_F(Orders, TwoHoldersThatHaveLongBeenCutOffAcknowledgeNoneButCanInvite) {
+  found(7);
+  cut_off({0, 1});
+  world.run_for(2min);
+  EXPECT_PRED_FORMAT2(IsSubstring, "fewer than three holders", submit(peers[0], block_at(peers[0])));
+  ticket_from(peers[0], {});
+}
+
+TEST_F(Orders, ABlockThatALaterLiftingUndoesIsRefused) {
+  found(3);
+  Peer& peer = peers[0];
+  const Order first = block_at(peer);
+  give(peer, first);
+  const Order slow = block_at(peer);
+  ticket_from(peer, {});
+  give(peer, block_at(peer, {kImage}, /*lifts=*/true));
+  EXPECT_PRED_FORMAT2(IsSubstring, "draft it again", submit(peer, slow));
+  EXPECT_FALSE(peer.ledger().has(slow.id()));
+  EXPECT_PRED_FORMAT2(IsSubstring, "draft it again", submit(peer, first));
+}
+
+TEST_F(Orders, LiftedBlocksGiveTheirRoomBack) {
+  found(3);
+  std::array<std::vector<search::ImageId>, 2> lots;
+  for (uint64_t tail = 0; tail < 8000; ++tail) {
+    lots.at(tail % 2).push_back({.tail = tail});
+  }
+  give(peers[0], block_at(peers[0], lots[0]));
+  EXPECT_PRED_FORMAT2(IsSubstring, "no room", submit(peers[0], block_at(peers[0], lots[1])));
+  give(peers[0], block_at(peers[0], lots[0], /*lifts=*/true));
+  give(peers[0], block_at(peers[0], lots[1]));
+}
+
+}  // namespace
+}  // namespace mosaic::members

@@ -1,0 +1,54 @@
+#include "tests/members/community.h"
+
+namespace mosaic::members {
+namespace {
+
+class Registrars : public Community {
+ protected:
+  // Ten holders and a client. Returns the numbers of the client's registrars.
+  std::vector<size_t> found_with_a_client() {
+    found(10);
+    Peer& client = add();
+    client.credentials.is_client = true;
+    start(client);
+    settle();
+    std::vector<size_t> registrars;
+    for (size_t number = 0; number < 10; ++number) {
+      const auto known = world.run(peers[0].duties->roll().ask({peers[number].node->dht().self()}));
+      if (std::ranges::count(known, client.node->dht().self().id, &Sighting::peer) > 0) {
+        registrars.push_back(number);
+      } else {
+        other = &peers[number];
+      }
+    }
+    EXPECT_EQ(registrars.size(), Roll::kRegistrars);
+    return registrars;
+  }
+
+  Peer* other = nullptr;
+};
+
+TEST_F(Registrars, TheNetworkIsNotClosedWhileAllOfAMembersAreSilent) {
+  cut_off(found_with_a_client());
+  world.run_for(2min);
+  const auto closing = world.run(other->duties->draft({}));
+  ASSERT_FALSE(closing);
+  EXPECT_PRED_FORMAT2(IsSubstring, "known only to holders that do not answer", closing.failure().message);
+  expel(*other, {.drops_unknown = true});
+}
+
+TEST_F(Registrars, AMemberThatIsOffIsKeptThoughAllOfItsOwnHaveLeft) {
+  const std::vector<size_t> registrars = found_with_a_client();
+  const CardId card = peers.back().papers->lasting_card().id();
+  cut_power(peers.back());
+  for (const size_t number : registrars) {
+    ASSERT_FALSE(world.run(peers[number].node->dht().leave(Time::max())));
+    cut_power(peers[number]);
+    settle();
+  }
+  expel(*other, {});
+  EXPECT_TRUE(other->ledger().keeps(card));
+}
+
+}  // namespace
+}  // namespace mosaic::members
