@@ -418,7 +418,9 @@ const HubCounters& Dht::hub_counters() const { return parts_->hubs.counters(); }
 
 Task<std::optional<std::string>> Dht::leave(Time deadline) {
   std::optional<std::string> refusal = co_await parts_->wait_until_nothing_is_owed(deadline);
-  if (!refusal) {
+  // No holder would answer a guest that asked for its seats.
+  const bool may_have_seats = !parts_->context.options.client_only || !parts_->replicas.all().empty();
+  if (!refusal && may_have_seats) {
     refusal = co_await dht::leave(parts_->context, parts_->replicas, parts_->roll_call, parts_->reconfigurer, deadline);
   }
   if (refusal) {

@@ -191,6 +191,14 @@ def test_a_refused_invite_does_not_replace_the_one_by_which_a_member_joined(stew
         assert process.poll() is None
 
 
+def test_a_guest_leaves(stewarded, volunteers):
+    with stewarded(3) as network:
+        guest, process = volunteers("guest", network.peers[0].ask("invite", "--role", "publish")["invite"])
+        wait_for(lambda: is_ready(guest), "the guest")
+        assert guest.request("POST", "/v1/leave?deadline_ms=10000").status == 200
+        assert process.wait(60) == 0
+
+
 def test_guests_of_a_closed_network_cannot_invite_recover_or_import(stewarded, volunteers, tmp_path):
     with stewarded(3) as network:
         holder = network.peers[0]
