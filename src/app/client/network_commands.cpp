@@ -6,6 +6,7 @@
 #include <fstream>
 #include <sstream>
 
+#include "app/client/draft.h"
 #include "app/client/output.h"
 #include "index/vocabulary/vocabulary_file.h"
 #include "runtime/clock.h"

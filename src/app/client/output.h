@@ -4,7 +4,6 @@
 #include <string>
 #include <string_view>
 
-#include "app/client/draft.h"
 #include "app/client/peer_client.h"
 
 namespace mosaic::app::client {

@@ -3,6 +3,7 @@
 #include "app/base64.h"
 #include "app/http/json.h"
 #include "app/http/peer_id.h"
+#include "app/parse_json.h"
 #include "app/peer/invite.h"
 #include "members/duties.h"
 #include "members/packed.h"
@@ -79,7 +80,7 @@ std::string_view state_of(const members::Sighting& seen, const members::Bans& ba
 // What a draft is asked for with: an object whose fields are each left out, or as `Json::get` can read them.
 class Wish {
  public:
-  explicit Wish(std::string_view body) : fields_(Json::parse(body)) {}
+  explicit Wish(std::string_view body) : fields_(parse_json(body)) {}
 
   template <typename T>
   T take(const char* name, T otherwise = {}) {

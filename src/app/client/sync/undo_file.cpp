@@ -10,6 +10,7 @@
 #include "app/client/csv.h"
 #include "app/client/output.h"
 #include "app/user_folders.h"
+#include "runtime/real/folders.h"
 
 namespace mosaic::app::client::sync {
 namespace {
@@ -46,6 +47,7 @@ void save_undo_file(const std::vector<UndoRow>& rows) {
       fsync(descriptor) != 0) {
     throw std::system_error(errno, std::generic_category(), path);
   }
+  real::sync_folder(folder);
   fmt::print(stderr, "note: the texts that this overwrites are saved in {}\n", printable(path));
 }
 
