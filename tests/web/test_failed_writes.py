@@ -30,6 +30,29 @@ def test_a_save_that_fails_after_its_dialog_was_closed_is_reported(page, pair):
     page.until_it_says(f"{pair[0]}: Your change may not be saved.")
 
 
+@pytest.mark.parametrize("then", ["reload while saving", "reload", "save of the rights"])
+def test_an_unsaved_title_and_its_warning_stay(page, network, pair, then):
+    spoil_writes(page, "if (count === 1) return await released(), busy();")
+    type_title(page, "Typed with care", Keys.ENTER, Keys.ESCAPE, opening=pair[0])
+    if then != "reload while saving":
+        release_write(page)
+        page.until_it_says("may not be saved")
+    asks = page.browser.execute_script("return !dispatchEvent(new Event('beforeunload', {cancelable: true}))")
+    assert asks == (then == "reload while saving")
+    if then == "save of the rights":
+        page.one(f'button[aria-label="Edit {pair[0]}"]').send_keys(Keys.ENTER)
+        page.one('#editor [name="rights"]').send_keys("CC0", Keys.ENTER)
+        page.until_it_says(f"Saved {pair[0]}.")
+    else:
+        page.browser.refresh()
+        page.until(lambda: page.all("#listings .card"))
+    assert f"{pair[0]}: Your change may not be saved." in page.one("#mine-status").text
+    page.click("Edit again")
+    page.click("Save")
+    page.until(lambda: page.one("#mine-status").text == f"Saved {pair[0]}.")
+    assert saved_titles(network, pair[0]) == ["Typed with care"]
+
+
 @pytest.mark.parametrize("moves_on", [True, False])
 def test_a_slow_save_discards_nothing_that_was_typed_meanwhile(page, network, pair, moves_on):
     spoil_writes(page, "if (count === 1) await released();")

@@ -59,6 +59,32 @@ def test_a_text_that_was_not_saved_comes_back_when_asked_for(page, network, pair
     assert saved_titles(network, pair[0]) == ["Typed with care"]
 
 
+@pytest.mark.parametrize("before", ["nothing", "edit again", "typed back"])
+def test_a_newer_title_is_shown_before_it_is_replaced(page, network, pair, before):
+    type_title(page, "Mine", opening=pair[0])
+    if before != "nothing":
+        spoil_writes(page, "if (count === 1) return await released(), busy();")
+        page.click("Save")
+        page.until(lambda: page.browser.execute_script("return 'release' in window"))
+    change_elsewhere(network, pair[0], "Newer")
+    if before != "nothing":
+        release_write(page)
+        page.until(lambda: "Newer" in page.texts("#listings")[0])
+    if before == "edit again":
+        page.click("Cancel")
+        page.click("Edit again")
+    elif before == "typed back":
+        type_title(page, "Old")
+    page.click("Save")
+    page.until(lambda: "Saving" not in page.texts("#mine-status")[0])
+    assert saved_titles(network, pair[0]) == ["Newer"]
+    assert "Title: “Newer”" in page.one("#edit-status").text
+    page.click("Save")
+    page.until_it_says(f"Saved {pair[0]}.")
+    assert saved_titles(network, pair[0]) == ["Old" if before == "typed back" else "Mine"]
+    assert page.one("#mine-status").text == f"Saved {pair[0]}."
+
+
 @pytest.mark.parametrize("title", ["Corrected", "", "Old", None])
 @pytest.mark.parametrize("was_listed", [False, True])
 def test_a_retry_undoes_no_change(page, network, tmp_path, was_listed, title):

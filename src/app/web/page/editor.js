@@ -8,19 +8,23 @@ import { byId, foreignText, notice } from "./parts.js";
 const dialog = byId("editor");
 const form = byId("edit-form");
 
+const quote = ([field, text]) => [` ${form.elements[field].labels[0].textContent.trim()}: “`, foreignText(text), "”"];
+
 export const closeEditor = () => dialog.close();
 
-// `save` is given the `fields` to send, all the `texts` on the screen, and `onSaved`. It throws if they may not be saved.
-// `draft` has the fields of such a save that the user wants back.
+// `save` is given the `draft` to send, as in unsaved.js, all the `texts` on the screen, and `onSaved`. It throws if they
+// may not be saved. If that is because of `newer` texts, the next save replaces those, since the user has then seen them.
+// `draft` is that of a failed save that the user wants back.
 export function openEditor(heading, listed, save, draft = {}) {
   form.reset();
   byId("edit-name").replaceChildren(foreignText(heading));
   byId("edit-status").replaceChildren();
-  for (const field of FIELDS) form.elements[field].value = draft[field] ?? listed[field];
+  for (const field of FIELDS) form.elements[field].value = draft[field]?.text ?? listed[field];
   const typed = () => fieldsToSend(form, () => true);
   // What each field is known to be saved as. Read from the form, which drops line breaks, so that it is not sent unless
   // it is edited. A save that is under way or has failed may take effect or not, and so leaves its fields unknown.
   const known = fieldsToSend(form, (_, field) => !(field in draft));
+  const mayReplace = Object.fromEntries(FIELDS.map((field) => [field, [...(draft[field]?.mayReplace ?? [listed[field]])]]));
   let latest = null;
 
   const submit = async (event) => {
@@ -29,7 +33,12 @@ export function openEditor(heading, listed, save, draft = {}) {
     const say = (tone, words) => isOnScreen() && byId("edit-status").replaceChildren(notice(tone, words));
     const texts = (latest = typed());
     const fields = fieldsToSend(form, (text, field) => text !== known[field]);
-    for (const field in fields) delete known[field];
+    const sent = {};
+    for (const field in fields) {
+      delete known[field];
+      mayReplace[field].push(fields[field]);
+      sent[field] = { text: fields[field], mayReplace: [...mayReplace[field]] };
+    }
     const onSaved = () => {
       if (texts !== latest) return;
       Object.assign(known, fields);
@@ -37,7 +46,11 @@ export function openEditor(heading, listed, save, draft = {}) {
       else if (isOnScreen()) dialog.close();
     };
     say("", "Saving…");
-    await save({ fields, texts, onSaved }).catch((error) => say("error", describeError(error)));
+    await save({ draft: sent, texts, onSaved }).catch((error) => {
+      const newer = Object.entries(error.newer ?? {});
+      for (const [field, text] of newer) mayReplace[field].push(text);
+      say("error", [describeError(error), ...newer.flatMap(quote)]);
+    });
   };
   form.onsubmit = submit;
   dialog.showModal();

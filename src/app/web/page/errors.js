@@ -19,6 +19,8 @@ const LASTING = {
   too_large: "This picture has no room for more text. Shorten yours, or remove another of your listings of it.",
   unauthorized: "That is not this peer's token. Ask whoever runs the peer for it, and enter it again.",
   reloaded: "This may not be published, and the page has been reloaded since. Choose the file again.",
+  interrupted: "The page was reloaded before the answer came.",
+  edited_since: "This listing has a newer text. It stays unless you save yours again after seeing it.",
   removed_since: "This picture has been removed, perhaps after you chose it, and stays away.",
   changed_since: "Its listing has other texts, which may be newer and were kept.",
   not_found: "This picture is no longer published under that name. Reload the page to see what is.",

@@ -5,11 +5,14 @@ import { ApiError, request, token, write } from "./api.js";
 import { openEditor } from "./editor.js";
 import { describeError } from "./errors.js";
 import { FIELDS } from "./label.js";
-import { forgetFailure, noteFailure, say, settleFailures, warnOfList } from "./outcomes.js";
+import { say, warnOfFailures, warnOfList } from "./outcomes.js";
 import { button, byId, count, element, foreignText, listing, notice, number } from "./parts.js";
 import { thumbnail } from "./thumbnails.js";
+import { failures, forgetFailures, keyOf, track } from "./unsaved.js";
 
 const CARDS_AT_A_TIME = 60;
+// An edit that ends so has changed nothing.
+const REFUSALS = ["edited_since", "not_found", "too_large"];
 
 const collator = new Intl.Collator(undefined, { numeric: true });
 const byName = (a, b) => collator.compare(a.name, b.name);
@@ -29,11 +32,9 @@ let cardsWanted = CARDS_AT_A_TIME;
 const removing = new Set();
 // Changes are sent one at a time, so that they are made in their order.
 let lastChange = Promise.resolve();
-const inTurn = (change) => (lastChange = lastChange.then(change, change));
 
 const nameOf = (own) => own.name || own.title || "this picture";
 const pathOf = (own) => `images/${encodeURIComponent(own.id)}`;
-const keyOf = (own) => `${own.id} ${own.name}`;
 // Without case or accents.
 const plain = (text) => text.normalize("NFD").replace(/\p{M}/gu, "").toLowerCase();
 
@@ -109,11 +110,43 @@ function replace(own, changed) {
   if (!loading.signal.aborted) loadCollection();
 }
 
-// The write may have taken effect all the same, which a new list will show.
-function reportFailure(own, what, error, tookEffect, remedy) {
-  askAgainIfRefused(error);
-  noteFailure(keyOf(own), [foreignText(nameOf(own)), `: ${what} `, describeError(error), remedy], tookEffect);
-  loadCollection();
+function showFailures() {
+  const line = (failure) => {
+    const { own, draft } = failure;
+    const editAgain = () => edit(collection.find((each) => keyOf(each) === keyOf(own)) ?? own, draft);
+    const what = !draft ? "It may still be published." : REFUSALS.includes(failure.code) ? "Your change was not saved." : "Your change may not be saved.";
+    return element("li", {}, foreignText(nameOf(own)), `: ${what} `, describeError(failure), draft && button("Edit again", editAgain));
+  };
+  const dismiss = () => {
+    forgetFailures(() => true);
+    showFailures();
+  };
+  warnOfFailures(failures.length > 0 ? notice("error", element("ul", { className: "remarks" }, failures.map(line)), button("Dismiss", dismiss)) : null);
+}
+
+// `listings` has all of them, by key.
+function settleFailures(listings) {
+  const tookEffect = ({ own, draft }) => {
+    const listed = listings.get(keyOf(own));
+    return draft ? listed && Object.keys(draft).every((field) => listed[field] === draft[field].text) : !listed;
+  };
+  if (!failures.some(tookEffect)) return;
+  forgetFailures(tookEffect);
+  showFailures();
+}
+
+async function inTurn(change, send) {
+  try {
+    return await track(change, () => (lastChange = lastChange.then(send, send)));
+  } catch (error) {
+    askAgainIfRefused(error);
+    say(null);
+    // The write may have taken effect all the same, which a new list will show.
+    loadCollection();
+    throw error;
+  } finally {
+    showFailures();
+  }
 }
 
 async function mayBeListed(name) {
@@ -128,10 +161,10 @@ async function remove(own) {
   own.card.setAttribute("aria-busy", true);
   say(notice("", "Removing ", foreignText(nameOf(own)), "…"));
   try {
-    const answer = await inTurn(() => write("DELETE", pathOf(own), { query: { name: own.name } }));
+    const answer = await inTurn({ own }, () => write("DELETE", pathOf(own), { query: { name: own.name } })).catch(() => null);
+    if (!answer) return;
     // Otherwise an earlier try, or somebody else, has done just what was asked.
     const mayBeReplaced = answer.removed === 0 && own.name && (await mayBeListed(own.name));
-    forgetFailure(key);
     const others = answer.other_listings > 0 && ` It can still be found by ${answer.more_listings ? "at least " : ""}${count(answer.other_listings, "other listing")}.`;
     const neighbour = own.card.nextSibling ?? own.card.previousSibling;
     replace(own);
@@ -143,32 +176,33 @@ async function remove(own) {
     } else {
       say(notice("", "Removed ", foreignText(nameOf(own)), ".", others));
     }
-  } catch (error) {
-    reportFailure(own, "It may still be published.", error, (listed) => !listed);
   } finally {
     removing.delete(key);
     own.card.removeAttribute("aria-busy");
   }
 }
 
-async function save(own, { fields, texts, onSaved }) {
+// Throws an error with the `newer` texts if the draft would replace any that the user has not seen.
+async function sendDraft(own, draft) {
+  const { listings } = await request("GET", `${pathOf(own)}/mine`, { query: { name: own.name } });
+  const listed = listings.find(({ name }) => name === own.name);
+  if (!listed) throw new ApiError("not_found");
+  const fields = Object.keys(draft);
+  const newer = fields.filter((field) => !draft[field].mayReplace.includes(listed[field])).map((field) => [field, listed[field]]);
+  if (newer.length > 0) throw Object.assign(new ApiError("edited_since"), { newer: Object.fromEntries(newer) });
+  const texts = Object.fromEntries(fields.map((field) => [field, draft[field].text]));
+  return write("PATCH", pathOf(own), { query: { name: own.name, ...texts } });
+}
+
+async function save(own, { draft, texts, onSaved }) {
   say(notice("", "Saving ", foreignText(nameOf(own)), "…"));
-  try {
-    const answer = await inTurn(() => write("PATCH", pathOf(own), { query: { name: own.name, ...fields } }));
-    const changed = { ...answer, publisher: own.publisher };
-    forgetFailure(keyOf(own));
-    onSaved();
-    replace(own, changed);
-    if (document.activeElement === document.body) changed.card?.querySelector("button").focus({ preventScroll: true });
-    const wasStale = FIELDS.some((field) => changed[field].replace(/[\r\n]/g, "") !== texts[field]);
-    const caution = wasStale && " A text that you left as it was had changed meanwhile. The list shows it.";
-    say(notice(caution ? "warning" : "", "Saved ", foreignText(nameOf(own)), ".", caution));
-  } catch (error) {
-    const tookEffect = (listed) => listed && Object.keys(fields).every((field) => listed[field] === fields[field]);
-    const editAgain = () => edit(collection.find((each) => keyOf(each) === keyOf(own)) ?? own, fields);
-    reportFailure(own, "Your change may not be saved.", error, tookEffect, button("Edit again", editAgain));
-    throw error;
-  }
+  const changed = { ...(await inTurn({ own, draft }, () => sendDraft(own, draft))), publisher: own.publisher };
+  onSaved();
+  replace(own, changed);
+  if (document.activeElement === document.body) changed.card?.querySelector("button").focus({ preventScroll: true });
+  const wasStale = FIELDS.some((field) => changed[field].replace(/[\r\n]/g, "") !== texts[field]);
+  const caution = wasStale && " A text that you left as it was had changed meanwhile. The list shows it.";
+  say(notice(caution ? "warning" : "", "Saved ", foreignText(nameOf(own)), ".", caution));
 }
 
 const edit = (own, draft) => openEditor(nameOf(own), own, (change) => save(own, change), draft);
@@ -195,3 +229,4 @@ byId("more-listings").onclick = () => {
   show();
 };
 access.addEventListener("change", loadCollection);
+showFailures();

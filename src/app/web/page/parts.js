@@ -20,6 +20,16 @@ export const notice = (tone, ...content) => element("p", { className: `notice ${
 
 export const button = (label, onclick) => element("button", { type: "button", className: "plain", onclick }, label);
 
+// Until the result is called, the browser asks before it reloads or closes the page.
+export function askBeforeLeaving() {
+  const ask = (event) => {
+    event.preventDefault();
+    event.returnValue = true;
+  };
+  addEventListener("beforeunload", ask);
+  return () => removeEventListener("beforeunload", ask);
+}
+
 // `area` is in fractions of the picture.
 export function place(outline, { x, y, width, height }) {
   Object.assign(outline.style, { left: percent(x), top: percent(y), width: percent(width), height: percent(height) });

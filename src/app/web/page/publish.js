@@ -6,7 +6,7 @@ import { describeError, isPassing } from "./errors.js";
 import { checkTexts, fieldsToSend } from "./label.js";
 import { noteVersions } from "./late.js";
 import { loadCollection } from "./mine.js";
-import { button, byId, count, element, foreignText, notice, number } from "./parts.js";
+import { askBeforeLeaving, button, byId, count, element, foreignText, notice, number } from "./parts.js";
 
 const form = byId("publish-form");
 const report = byId("batch");
@@ -40,11 +40,6 @@ function dismiss() {
   keepReport();
   report.replaceChildren();
 }
-
-const warnOfLeaving = (event) => {
-  event.preventDefault();
-  event.returnValue = true;
-};
 
 function showReport() {
   const failed = batch.filter((job) => job.error);
@@ -84,7 +79,7 @@ async function run(jobs) {
   report.replaceChildren(notice("", progress, button("Stop", () => running.abort())));
   report.focus();
   byId("publish").disabled = true;
-  addEventListener("beforeunload", warnOfLeaving);
+  const allowLeaving = askBeforeLeaving();
   for (const [done, job] of jobs.entries()) {
     progress.textContent = `Publishing ${number(done + 1)} of ${number(jobs.length)}…`;
     try {
@@ -97,7 +92,7 @@ async function run(jobs) {
     }
     keepReport();
   }
-  removeEventListener("beforeunload", warnOfLeaving);
+  allowLeaving();
   byId("publish").disabled = false;
   running = null;
   const hadFocus = report.contains(document.activeElement);
