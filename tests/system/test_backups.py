@@ -1,8 +1,11 @@
 """Backups and restores succeed whole, or say that they did not."""
 
+import functools
 import itertools
 import json
+import re
 import shutil
+import threading
 import time
 from collections import Counter
 from pathlib import Path
@@ -13,11 +16,15 @@ from end_to_end.proxy import proxying
 from .faults import shell
 from .images import descriptors, near_copy
 from .marks import require, takes_minutes
-from .peers import command, kill, ranges, running, settle, start, stop, succeeded, wait_until_ready
+from .peers import command, kill, patiently, ranges, running, settle, start, stop, succeeded, sure, wait_until_ready
 from .pictures import picture, rescan, save
 from .timing import each, together
 
 # `mosaic backup` and `mosaic restore`, on networks that keep running.
+
+
+def thumbnail_status(peer, image):
+    return patiently(lambda: peer.get(image, "/thumbnail")).status
 
 
 def put_back(peers):
@@ -102,6 +109,115 @@ def test_a_sync_goes_on_in_a_new_network_as_in_the_old(site, which):
     assert new.has(theirs) == (not which)
 
 
+@pytest.mark.parametrize("which", [[], ["--mine"]])
+def test_a_backup_has_every_name_that_is_replaced_while_it_runs(site, which):
+    old, *_ = peers = site.found(3)
+    saved = old.save_numbered(range(40))
+    replace_all = functools.cache(
+        lambda: each(lambda n: old.save(descriptors(100 + n), name=f"n{n}", replace=True), saved)
+    )
+    lock = threading.Lock()
+
+    def answer(request):
+        if re.search(r"part=([89]|1\d)", request.target):
+            with lock:
+                replace_all()
+        return request.send_to(old)
+
+    with proxying(answer) as url:
+        succeeded(command("backup", "all", *which, "--peer", url))
+    require(replace_all.cache_info().currsize, "replacements")
+    kill(peers)
+    new, *_ = site.found(3)
+    new.must("restore", "all")
+    assert {one["name"] for one in new.catalogue() if new.has(one["id"])} == {f"n{n}" for n in saved}
+
+
+@pytest.mark.parametrize("order", [["1", "2"], ["2", "1"]])
+def test_the_latest_copy_of_several_is_brought_back(site, order):
+    peer, *_ = site.found(3)
+    for name in ("shown", "withdrawn"):
+        save(f"scans/{name}.jpg", picture(len(name)))
+    peer.must("publish", "scans", "--title", "Wrong")
+    ids = {listing["name"]: listing["id"] for listing in peer.catalogue()}
+    peer.must("backup", "1")
+    for name, image in ids.items():
+        sure(functools.partial(peer.edit, image, name=name, title="Right", thumbnail=name == "shown.jpg"))
+    peer.must("backup", "2")
+    each(peer.erase, ids.values())
+    assert peer.ask("restore", *order, "--bring-back")["brought_back"] == 2
+    assert [listing["title"] for listing in peer.catalogue()] == ["Right"] * 2
+    assert [thumbnail_status(peer, ids[name]) for name in sorted(ids)] == [200, 404]
+
+
+@pytest.mark.parametrize("which", [[], ["--mine"]])
+def test_what_a_sync_deleted_is_brought_back_unless_it_had_a_successor(site, which):
+    peer, *_ = site.found(3)
+    for number, name in enumerate(["kept", "deleted", "renamed", "replaced", "replaced-and-removed", "also-kept"]):
+        save(f"scans/{name}.jpg", picture(number))
+    shutil.copy("scans/kept.jpg", "scans/twin.jpg")
+    peer.must("publish", "scans")
+    peer.must("backup", "all", *which)
+    Path("scans/deleted.jpg").unlink()
+    Path("scans/twin.jpg").unlink()
+    Path("scans/renamed.jpg").rename("scans/moved.jpg")
+    save("scans/replaced.jpg", rescan(picture(3)))
+    save("scans/replaced-and-removed.jpg", rescan(picture(4)))
+    peer.must("publish", "scans", "--delete", "--replace")
+    peer.erase(next(one["id"] for one in peer.catalogue() if one["name"] == "replaced-and-removed.jpg"))
+    before = [listing["name"] for listing in peer.catalogue()]
+    peer.must("restore", "all", "--bring-back")
+    assert sorted(listing["name"] for listing in peer.catalogue()) == sorted([*before, "deleted.jpg", "twin.jpg"])
+
+
+def test_a_peer_without_thumbnails_brings_back_none(site):
+    peer, *_ = peers = site.found(3)
+    save("scans/fuji.jpg", picture(0))
+    peer.must("publish", "scans")
+    (listing,) = peer.catalogue()
+    peer.must("backup", "all")
+    peer.erase(listing["id"])
+    peer.stop()
+    peer.start("--no-thumbnails")
+    wait_until_ready(peers)
+    assert peer.ask("restore", "all", "--bring-back")["brought_back"] == 1
+    assert thumbnail_status(peer, listing["id"]) == 404
+
+
+def test_a_restore_leaves_a_blocked_image_without_its_thumbnail(site):
+    old, new = site.found(3)[0], site.found(3)[0]
+    save("scans/fuji.jpg", picture(0))
+    old.must("publish", "scans")
+    (listing,) = old.catalogue()
+    old.must("backup", "all")
+    new.must("block", "--image", listing["id"], "--reason", "court order")
+    new.must("restore", "all")
+    new.must("unblock", "--image", listing["id"])
+    assert new.has(listing["id"]) and thumbnail_status(new, listing["id"]) == 404
+
+    new.erase(listing["id"])
+    new.must("block", "--image", listing["id"], "--reason", "court order")
+    assert new.ask("restore", "all", "--bring-back")["brought_back"] == 0
+
+
+def test_one_publishers_images_are_restored_side_by_side(site):
+    peer, *_ = site.found(3)
+    peer.save_numbered(range(8))
+    peer.must("backup", "all")
+    records, second_came, waits = itertools.count(), threading.Event(), []
+
+    def answer(request):
+        if len(request.body) > 1000:
+            if next(records) == 0:
+                waits.append(second_came.wait(8))
+            second_came.set()
+        return request.send_to(peer)
+
+    with proxying(answer) as url:
+        succeeded(command("restore", "all", "--peer", url))
+    assert waits == [True]
+
+
 def test_a_copied_folder_is_restored_with_what_it_had_set_aside(site):
     old, other = site.found(3)[0], site.found(3)[0]
     saved = old.save_numbered(range(5)) | other.save_numbered(range(5, 10))
@@ -166,6 +282,8 @@ def test_flawed_files_are_named_and_their_whole_parts_restored(site):
     assert (
         fails("restore", "rotten", "damaged", whole[:middle] + bytes([whole[middle] ^ 1]) + whole[middle + 1 :]) >= 19
     )
+    assert fails("restore", "headless", "damaged", bytes(16) + whole[16:]) == 20
+    assert fails("backup", "headless", "is no backup") == 20
     assert json.loads(new.run("restore", "rotten", "--json").stdout)["problems"]
     assert new.call("POST", "/v1/restore", whole[:1000]).status == 400
     assert new.call("POST", "/v1/restore", whole[:1000], anonymous=True).status == 401

@@ -47,13 +47,15 @@ class Mapping final : public MappedFile {
 class BackupFile final : public BackupSource {
  public:
   explicit BackupFile(const fs::path& path) : mapping_(path), reader_(mapping_.bytes()) {
-    if (reader_.flaw() != Flaw::none) {
+    if (reader_.flaw() == Flaw::no_archive || reader_.flaw() == Flaw::newer_format) {
       throw std::runtime_error(fmt::format("{} {}", path.string(), reader_.describe_flaw()));
     }
   }
 
   std::optional<search::CopiedItem> next() override { return reader_.next(); }
-  double progress() const override { return static_cast<double>(reader_.bytes_read()) / mapping_.bytes().size(); }
+  double progress() const override {
+    return static_cast<double>(reader_.bytes_read()) / std::max<size_t>(mapping_.bytes().size(), 1);
+  }
   std::optional<std::string> flaw() const override {
     return reader_.flaw() == Flaw::none ? std::nullopt : std::optional(reader_.describe_flaw());
   }
@@ -151,7 +153,11 @@ std::vector<fs::path> set_aside_in(const fs::path& path) {
 }
 
 bool is_backup_file(const fs::path& path) {
-  return fs::is_regular_file(path) && search::ArchiveReader(Mapping(path).bytes()).flaw() != Flaw::no_archive;
+  if (!fs::is_regular_file(path)) {
+    return false;
+  }
+  const Flaw of_beginning = search::ArchiveReader(Mapping(path).bytes()).flaw();
+  return of_beginning != Flaw::no_archive && of_beginning != Flaw::damaged;
 }
 
 }  // namespace mosaic::app::client

@@ -28,7 +28,7 @@ class BackupSource {
 // The archives of a data folder, whose records its peer had yet to hand in. None if it is no folder.
 std::vector<std::filesystem::path> set_aside_in(const std::filesystem::path& path);
 
-// It need not be whole, and may even be empty.
+// It need not be whole, and may even be empty. But it must begin as one: a tar file may have a backup within it.
 bool is_backup_file(const std::filesystem::path& path);
 
 }  // namespace mosaic::app::client

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 #include <mutex>
 
 #include "app/client/backup_commands.h"
@@ -10,6 +11,7 @@
 #include "app/client/progress.h"
 #include "app/client/side_by_side.h"
 #include "search/archive/archive_file.h"
+#include "search/archive/latest_listings.h"
 #include "search/records/layout.h"
 
 namespace mosaic::app::client {
@@ -21,32 +23,57 @@ dht::Key image_key_of(const search::CopiedItem& item) {
   return listed ? listed->key : first.key;
 }
 
+ClientRequest request(const search::CopiedItem& item, const std::vector<Parameter>& parameters) {
+  return {.method = "POST",
+          .target = with_parameters("/v1/restore", parameters),
+          .content_type = "application/octet-stream",
+          .body = search::archive_of({&item, 1})};
+}
+
+// In these two, what a write changes is counted by a dry run before it, since a repeated write finds its work done.
+search::Absorbed merge(PeerClient& client, const search::CopiedItem& item) {
+  const Json lacking = client.call(request(item, {{"dry_run", true}}), "taken");
+  const Json merged = client.save(request(item, {}));
+  return {.taken = lacking.at("taken"), .undecided = merged.at("undecided"), .refused = merged.at("refused")};
+}
+
+search::Absorbed bring_back(PeerClient& client, const search::CopiedItem& item) {
+  const Json removed = client.call(request(item, {{"bring_back", true}, {"dry_run", true}}), "brought_back");
+  const size_t count = removed.at("brought_back");
+  return {.refused = (count > 0 ? client.save(request(item, {{"bring_back", true}})) : removed).at("refused"),
+          .brought_back = count};
+}
+
 class Restore {
  public:
   Restore(const PeerOptions& peer, const RestoreOptions& options) : peer_(peer), options_(options) {}
 
-  void send_all(const std::filesystem::path& path) {
-    const std::unique_ptr<BackupSource> source = BackupSource::open(path);
-    const std::string name = as_utf8(path.string());
-    PeerClient::Progress progress = SteadyClock::now();
-    std::mutex mutex;
-    const auto take_item = [&] {
-      const std::lock_guard lock(mutex);
-      show_progress(fmt::format("{}: {:.0f}%", printable(name), 100 * source->progress()));
-      return source->next();
-    };
-    side_by_side(options_.jobs, [&](size_t /*index*/, const std::atomic<bool>& stop) {
-      PeerClient client(peer_, &progress);
-      for (std::optional<search::CopiedItem> item; !stop && (item = take_item());) {
-        const search::Absorbed absorbed = send(client, *item);
-        progress = SteadyClock::now();
-        const std::lock_guard lock(mutex);
-        total_ += absorbed;
+  void send_all(const std::vector<std::filesystem::path>& sources) {
+    search::LatestListings latest;
+    for (size_t source = 0; source < sources.size(); ++source) {
+      const auto flaw = for_each_item(sources[source], [&](PeerClient& client, const search::CopiedItem& item) {
+        send(client, item, merge);
+        if (options_.bring_back) {
+          const std::lock_guard lock(mutex_);
+          latest.add(item, source);
+        }
+      });
+      if (flaw) {
+        problems_.push_back(
+            fmt::format("{} {}. Only what is whole was restored", as_utf8(sources[source].string()), *flaw));
       }
-    });
-    show_progress("");
-    if (const std::optional<std::string> flaw = source->flaw()) {
-      problems_.push_back(fmt::format("{} {}. Only what is whole was restored", name, *flaw));
+    }
+    if (!options_.bring_back) {
+      return;
+    }
+    // Each listing is merged once more, and refused once more.
+    total_.refused = 0;
+    for (size_t source = 0; source < sources.size(); ++source) {
+      for_each_item(sources[source], [&](PeerClient& client, const search::CopiedItem& item) {
+        for (const search::CopiedItem& listing : latest.to_bring_back(item, source)) {
+          send(client, listing, bring_back);
+        }
+      });
     }
   }
 
@@ -86,32 +113,40 @@ class Restore {
   }
 
  private:
-  // What a write changes is counted by a dry run before it, since a repeated write finds its work done.
-  search::Absorbed send(PeerClient& client, const search::CopiedItem& item) {
-    const std::lock_guard lock(turns_of_images_[static_cast<uint64_t>(image_key_of(item)) % turns_of_images_.size()]);
-    const auto request = [archive = search::archive_of({&item, 1})](const std::vector<Parameter>& parameters) {
-      return ClientRequest{.method = "POST",
-                           .target = with_parameters("/v1/restore", parameters),
-                           .content_type = "application/octet-stream",
-                           .body = archive};
+  // Returns the source's flaw.
+  std::optional<std::string> for_each_item(const std::filesystem::path& path,
+                                           const std::function<void(PeerClient&, const search::CopiedItem&)>& visit) {
+    const std::unique_ptr<BackupSource> source = BackupSource::open(path);
+    const std::string name = as_utf8(path.string());
+    PeerClient::Progress progress = SteadyClock::now();
+    const auto take_item = [&] {
+      const std::lock_guard lock(mutex_);
+      show_progress(fmt::format("{}: {:.0f}%", printable(name), 100 * source->progress()));
+      return source->next();
     };
-    try {
-      search::Absorbed absorbed{.taken = client.call(request({{"dry_run", true}}), "taken").at("taken")};
-      const Json merged = client.save(request({}));
-      absorbed += {.undecided = merged.at("undecided"), .refused = merged.at("refused")};
-      if (options_.bring_back) {
-        const Json removed = client.call(request({{"bring_back", true}, {"dry_run", true}}), "brought_back");
-        absorbed.brought_back = removed.at("brought_back");
-        absorbed.refused =
-            (absorbed.brought_back > 0 ? client.save(request({{"bring_back", true}})) : removed).at("refused");
+    side_by_side(options_.jobs, [&](size_t /*index*/, const std::atomic<bool>& stop) {
+      PeerClient client(peer_, &progress);
+      for (std::optional<search::CopiedItem> item; !stop && (item = take_item());) {
+        visit(client, *item);
+        progress = SteadyClock::now();
       }
-      return absorbed;
+    });
+    show_progress("");
+    return source->flaw();
+  }
+
+  void send(PeerClient& client, const search::CopiedItem& item,
+            search::Absorbed (*write)(PeerClient&, const search::CopiedItem&)) {
+    const std::lock_guard turn(turns_of_images_[static_cast<uint64_t>(image_key_of(item)) % turns_of_images_.size()]);
+    try {
+      const search::Absorbed absorbed = write(client, item);
+      const std::lock_guard lock(mutex_);
+      total_ += absorbed;
     } catch (const Rejected& rejected) {
       if (rejected.code != "bad_request") {
         throw;
       }
       ++malformed_;
-      return {};
     }
   }
 
@@ -119,6 +154,7 @@ class Restore {
   const RestoreOptions& options_;
   // A removal is in the items of its record and of its catalogue. Side by side, both would count it.
   std::array<std::mutex, 4096> turns_of_images_;
+  std::mutex mutex_;
   search::Absorbed total_;
   std::atomic<size_t> malformed_ = 0;
   std::vector<std::string> problems_;
@@ -127,17 +163,15 @@ class Restore {
 }  // namespace
 
 bool restore_backups(const PeerOptions& peer, const RestoreOptions& options) {
-  // A mistyped path should stop it now, and not after hours.
+  std::vector<std::filesystem::path> sources;
   for (const std::filesystem::path& path : options.paths) {
+    // A mistyped path should stop it now, and not after hours.
     BackupSource::open(path);
+    sources.push_back(path);
+    std::ranges::copy(set_aside_in(path), std::back_inserter(sources));
   }
   Restore restore(peer, options);
-  for (const std::filesystem::path& path : options.paths) {
-    restore.send_all(path);
-    for (const std::filesystem::path& file : set_aside_in(path)) {
-      restore.send_all(file);
-    }
-  }
+  restore.send_all(sources);
   return restore.report();
 }
 

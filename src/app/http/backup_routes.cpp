@@ -9,6 +9,23 @@ namespace {
 
 constexpr size_t kItemsAtOnce = 16;
 
+// A block erases thumbnails, and a merge would take them for missing.
+void drop_blocked_thumbnails(search::CopiedItem& item, const search::Blocks& blocks) {
+  namespace layout = search::layout;
+  for (const dht::Entry& entry : std::exchange(item.entries, {})) {
+    const auto name = entry.name.starts_with(layout::kThumbnailKind) ? layout::parse_name(entry) : std::nullopt;
+    const auto is_its = [&](const auto& block) { return layout::tag_of(bytes_of(block.first)) == name->publisher; };
+    const bool is_blocked =
+        name && (blocks.images.contains(name->id) || std::ranges::any_of(blocks.publishers, is_its));
+    item.entries.add({entry.key, entry.name, entry.version, is_blocked ? std::string_view() : entry.value});
+  }
+}
+
+bool is_hidden(const search::CopiedItem& item, const search::PublisherId& publisher, const search::Blocks& blocks) {
+  const auto name = search::layout::parse_name(*item.entries.begin());
+  return name && blocks.hide(name->id, publisher);
+}
+
 }  // namespace
 
 Reply read_backup(Call call) {
@@ -45,12 +62,15 @@ Reply restore_items(Call call) {
   search::Restorer& restorer = call.site.node.restorer();
   const search::PublisherKey key(call.site.options.publisher_seed);
   const search::WriteLimit limit = call.write_limit();
+  const search::Blocks& blocks = *call.site.options.blocks;
   search::Absorbed total;
   while (!items.empty()) {
     std::vector<Task<Outcome<search::Absorbed>>> tasks;
     for (; !items.empty() && tasks.size() < kItemsAtOnce; items.pop_back()) {
-      tasks.push_back(brings_back
-                          ? restorer.bring_back(std::move(items.back()), &key, &call.site.node.records(), limit, mode)
+      drop_blocked_thumbnails(items.back(), blocks);
+      tasks.push_back(brings_back && !is_hidden(items.back(), key.id(), blocks)
+                          ? restorer.bring_back(std::move(items.back()), &key, &call.site.node.records(), limit, mode,
+                                                !call.site.thumbnails)
                           : restorer.absorb(std::move(items.back()), limit.deadline, mode));
     }
     for (const Outcome<search::Absorbed>& absorbed : co_await when_all(call.site.runtime.clock, std::move(tasks))) {

@@ -44,6 +44,15 @@ std::optional<Frame> parse_frame(std::string_view bytes) {
   return Frame{kind, payload, bytes.size() - reader.rest().size()};
 }
 
+// Where it begins, or the end. Any data may have the mark in it, so only a whole frame counts.
+size_t next_frame(std::string_view bytes, size_t from) {
+  size_t at = bytes.find(kFrameMark, from);
+  while (at != std::string_view::npos && !parse_frame(bytes.substr(at))) {
+    at = bytes.find(kFrameMark, at + 1);
+  }
+  return std::min(at, bytes.size());
+}
+
 std::optional<CopiedItem> parse_item(std::string_view payload) {
   ByteReader reader(payload);
   const auto lineage = reader.read<uint64_t>();
@@ -77,6 +86,10 @@ ArchiveReader::ArchiveReader(std::string_view bytes) : bytes_(bytes), offset_(by
     offset_ = beginning.size();
   } else if (beginning.starts_with(bytes)) {
     note(Flaw::cut_off, 0);
+  } else if (const size_t first = next_frame(bytes, 0); first < bytes.size()) {
+    // The beginning has no checksum, and a later format has other frames.
+    offset_ = first;
+    note(Flaw::damaged, 0);
   } else {
     note(bytes.starts_with(kSignature) ? Flaw::newer_format : Flaw::no_archive, 0);
   }
@@ -87,10 +100,7 @@ std::optional<CopiedItem> ArchiveReader::next() {
     const size_t start = offset_;
     const std::optional<Frame> frame = parse_frame(bytes_.substr(start));
     if (!frame) {
-      // Any data may have the mark in it, so only a whole frame shows that the file goes on.
-      do {
-        offset_ = std::min(bytes_.find(kFrameMark, offset_ + 1), bytes_.size());
-      } while (offset_ < bytes_.size() && !parse_frame(bytes_.substr(offset_)));
+      offset_ = next_frame(bytes_, start + 1);
       note(offset_ < bytes_.size() || has_ended_ ? Flaw::damaged : Flaw::cut_off, start);
       continue;
     }
@@ -130,13 +140,13 @@ std::string ArchiveReader::describe_flaw() const {
     case Flaw::none:
       break;
     case Flaw::no_archive:
-      return "was not written by `mosaic backup`, or its beginning is damaged";
+      return "was not written by `mosaic backup`, or is damaged throughout";
     case Flaw::newer_format:
       return "was written by a newer version of Mosaic";
     case Flaw::cut_off:
       return fmt::format("is cut off after {} bytes: it was not written or copied to its end", flaw_offset_);
     case Flaw::damaged:
-      return fmt::format("is damaged: the first part that fails its checksum is at byte {}", flaw_offset_);
+      return fmt::format("is damaged: the first bad part is at byte {}", flaw_offset_);
   }
   return "is complete";
 }

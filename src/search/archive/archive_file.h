@@ -36,7 +36,7 @@ class ArchiveReader {
     newer_format,
     // The end is missing, and perhaps items before it.
     cut_off,
-    // Items are missing from the middle.
+    // The beginning is wrong, or items are missing from the middle.
     damaged,
   };
 

@@ -27,7 +27,13 @@ constexpr size_t kItemsPerPageOfAShard = 8;
 
 std::string cursor_text(const ExportCursor& cursor) { return to_hex(bytes_of(cursor.key)) + to_hex(cursor.name); }
 
-std::optional<ExportCursor> parse_cursor(std::string_view text) {
+}  // namespace
+
+BackupQuery BackupQuery::from(const ExportCursor& cursor) {
+  return {.part = static_cast<uint64_t>(cursor.key) >> (64 - kDepthOfAPart), .after = cursor_text(cursor)};
+}
+
+std::optional<ExportCursor> parse_backup_cursor(std::string_view text) {
   std::string bytes(text.size() / 2, '\0');
   if (bytes.size() < sizeof(dht::Key) || bytes.size() > sizeof(dht::Key) + dht::kMaxNameBytes ||
       sodium_hex2bin(reinterpret_cast<unsigned char*>(bytes.data()), bytes.size(), text.data(), text.size(), nullptr,
@@ -36,8 +42,6 @@ std::optional<ExportCursor> parse_cursor(std::string_view text) {
   }
   return ExportCursor{ByteReader(bytes).read<dht::Key>(), bytes.substr(sizeof(dht::Key))};
 }
-
-}  // namespace
 
 BackupReader::BackupReader(Runtime& runtime, transport::Rpc& rpc, dht::Dht& dht, storage::DiskStore& store,
                            RepairMarks& marks)
@@ -49,7 +53,7 @@ BackupReader::BackupReader(Runtime& runtime, transport::Rpc& rpc, dht::Dht& dht,
 Task<Outcome<BackupPage>> BackupReader::read(BackupQuery query, Time deadline) {
   const dht::Range part{dht::Key{uint64_t{query.part} << (64 - kDepthOfAPart)}, kDepthOfAPart};
   const std::optional<ExportCursor> from =
-      query.after.empty() ? ExportCursor{.key = part.first} : parse_cursor(query.after);
+      query.after.empty() ? ExportCursor{.key = part.first} : parse_backup_cursor(query.after);
   if (!from || !part.contains(from->key)) {
     co_return bad_request("`after` must be the `next` of an earlier page of the same part");
   }
@@ -172,9 +176,9 @@ ExportPage BackupReader::export_asked(const Request& request) {
   const uint64_t lineage = dht::Lineage::past_in(store_);
   if (request.scope() == Request::LISTING) {
     const std::optional<layout::ParsedName> name = layout::parse_name({.key = key, .name = request.name()});
-    std::optional<CopiedItem> item =
-        name && name->name ? export_listing(store_, lineage, name->id, {*name->publisher, *name->name}) : std::nullopt;
-    return item ? ExportPage{.items = {std::move(*item)}} : ExportPage();
+    return name && name->name
+               ? ExportPage{.items = export_listing(store_, lineage, name->id, {*name->publisher, *name->name})}
+               : ExportPage();
   }
   // Only the key's own range is known to be whole here, so the page ends with that.
   dht::Key served_until = key;

@@ -22,7 +22,13 @@ struct BackupQuery {
   std::string after;
   // Only what is this publisher's. That costs nothing for the rest of the network.
   std::optional<PublisherId> publisher;
+
+  // For the page that begins there.
+  static BackupQuery from(const ExportCursor& cursor);
 };
+
+// Nothing unless it is the `next` of a page that is not the last.
+std::optional<ExportCursor> parse_backup_cursor(std::string_view text);
 
 struct BackupPage {
   std::vector<CopiedItem> items;

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-#include "search/records/statement.h"
+#include "search/records/outlived_removal.h"
 #include "search/records/stored_record.h"
 
 namespace mosaic::search {
@@ -26,7 +26,7 @@ class RecordItem {
 
   // Of a listing that has ended, it keeps only the entry's name.
   void add(dht::Entry entry) {
-    const std::optional<wire::Statement> statement = parse_statement(entry.value);
+    const std::optional<wire::Statement> statement = statement_to_merge(store_, entry);
     const std::optional<layout::ParsedName> name = layout::parse_name(entry);
     const auto listing = std::ranges::find_if(record_.listings, [&](const StoredListing& any) {
       return any.live && name && any.slot.publisher == name->publisher && any.slot.name == name->name;
@@ -122,6 +122,24 @@ Step read_item(storage::DiskStore& store, const ExportCursor& at) {
   return step;
 }
 
+dht::Batch entry_of_new_name(storage::DiskStore& store, const StoredRecord& record, layout::Slot old) {
+  const StoredListing* latest = nullptr;
+  for (const StoredListing& listing : record.listings) {
+    if (listing.live && listing.slot == old) {
+      return {};
+    }
+    if (listing.live && listing.slot.publisher == old.publisher && record.is_done(store, listing) &&
+        (latest == nullptr || listing.origin > latest->origin)) {
+      latest = &listing;
+    }
+  }
+  dht::Batch entry;
+  if (latest != nullptr) {
+    latest->add_to_catalogue(entry, record.id);
+  }
+  return entry;
+}
+
 }  // namespace
 
 ExportPage export_page(storage::DiskStore& store, uint64_t lineage, ExportCursor from, dht::Key last,
@@ -144,16 +162,18 @@ ExportPage export_page(storage::DiskStore& store, uint64_t lineage, ExportCursor
   return page;
 }
 
-std::optional<CopiedItem> export_listing(storage::DiskStore& store, uint64_t lineage, ImageId id, layout::Slot slot) {
-  RecordItem item(store, StoredRecord::read_for(store, id, {slot.publisher}));
+std::vector<CopiedItem> export_listing(storage::DiskStore& store, uint64_t lineage, ImageId id, layout::Slot slot) {
+  const StoredRecord record = StoredRecord::read_for(store, id, {slot.publisher});
+  RecordItem item(store, record);
   for (const std::string& name :
        {layout::tombstone_name(id, slot.publisher), layout::slot_name(layout::kListingKind, id, slot)}) {
     if (const std::optional<storage::StoredValue> stored = store.get(id.key, name)) {
       item.add({id.key, name, stored->version, stored->value});
     }
   }
-  dht::Batch entries = std::move(item).finish();
-  return entries.empty() ? std::nullopt : std::optional(CopiedItem{lineage, std::move(entries)});
+  std::vector<CopiedItem> items{{lineage, std::move(item).finish()}, {lineage, entry_of_new_name(store, record, slot)}};
+  std::erase_if(items, [](const CopiedItem& any) { return any.entries.empty(); });
+  return items;
 }
 
 }  // namespace mosaic::search

@@ -41,6 +41,25 @@ std::optional<LoneEntry> lone_entry(const CopiedItem& item, const PublisherId& o
   return copied.key == layout::catalogue_key(*id, slot) ? std::optional(std::move(lone)) : std::nullopt;
 }
 
+// Whether the image has a name, or has had one since that ending, which it did not have in the copy.
+bool was_renamed(const Offer& copy, const OwnState& own, const OwnEnding& ending) {
+  std::set<layout::Tag> known;
+  for (const auto& [name, slot] : copy.slots) {
+    if (const auto stated = copy.statements.find(name);
+        stated == copy.statements.end() || stated->second.is_listing()) {
+      known.insert(slot.name);
+    }
+  }
+  const auto is_new = [&](const OwnListing& other) { return !known.contains(layout::tag_of(other.label.name)); };
+  const auto was_new = [&](const OwnEnding& other) { return !known.contains(other.name) && other.rank >= ending.rank; };
+  return std::ranges::any_of(own.listings, is_new) || std::ranges::any_of(own.ended, was_new);
+}
+
+// `ending` is as `CatalogueReader::endings` gives it.
+bool has_lasted_until(const dht::Batch& ending, Stamp stamp) {
+  return ending.empty() || Stamp{parse_statement((*ending.begin()).value).value_or(wire::Statement()).stamp()} >= stamp;
+}
+
 }  // namespace
 
 Task<Outcome<Absorbed>> Restorer::absorb(CopiedItem item, Time deadline, Absorbing mode) {
@@ -85,8 +104,35 @@ Task<bool> Restorer::keep_texts(CopiedItem item, Time deadline) {
   co_return is_saved(co_await dht_.write(std::move(lone->entry), {.deadline = deadline, .crowded = true}));
 }
 
+Task<Outcome<bool>> Restorer::was_replaced(ImageId id, std::string name, Stamp ended_at, Time deadline) {
+  for (const auto items : {CatalogueQuery::Items::listings, CatalogueQuery::Items::removals}) {
+    CatalogueQuery query{.publisher = own_, .name = name, .items = items};
+    do {
+      const Outcome<CataloguePage> page = co_await catalogues_.list(query, deadline);
+      if (!page || page->partial) {
+        co_return unread();
+      }
+      std::vector<ListingId> others;
+      for (const CatalogueItem& item : page->items) {
+        if (item.id != id) {
+          others.push_back({item.id, layout::Slot::of(own_, name)});
+        }
+      }
+      const auto endings = co_await catalogues_.endings(std::move(others), deadline);
+      if (!endings) {
+        co_return unread();
+      }
+      if (std::ranges::any_of(*endings, [&](const dht::Batch& ending) { return has_lasted_until(ending, ended_at); })) {
+        co_return true;
+      }
+      query.after = page->next;
+    } while (!query.after.empty());
+  }
+  co_return false;
+}
+
 Task<Outcome<Absorbed>> Restorer::bring_back(CopiedItem item, const PublisherKey* key, RecordReader* reader,
-                                             WriteLimit limit, Absorbing mode) {
+                                             WriteLimit limit, Absorbing mode, bool withdraws_thumbnails) {
   const std::optional<Offer> offer = Offer::parse(item);
   Outcome<Absorbed> total = co_await absorb(std::move(item), limit.deadline, mode);
   if (!total || !offer || !offer->record) {
@@ -96,15 +142,26 @@ Task<Outcome<Absorbed>> Restorer::bring_back(CopiedItem item, const PublisherKey
     if (!listing.is_listing() || listing.statement.publisher() != bytes_of(key->id())) {
       continue;
     }
-    const Label label = *layout::parse_label(shown_label(listing.statement));
+    Label label = *layout::parse_label(shown_label(listing.statement));
+    label.thumbnail_withdrawn |= withdraws_thumbnails;
     const std::optional<Record> record =
         co_await reader->read(RecordQuery::of_own(offer->id, key->id(), label.name), limit.deadline);
     if (!record || !limit.is_awaited()) {
       co_return record ? abandoned() : unread();
     }
     const auto ending = std::ranges::find(record->own.ended, layout::tag_of(label.name), &OwnEnding::name);
-    if (ending == record->own.ended.end() || ending->replaced) {
+    if (ending == record->own.ended.end() || (ending->replaced && was_renamed(*offer, record->own, *ending))) {
       continue;
+    }
+    // A removal with a version leaves the same tombstone as a replacement, so only a successor tells them apart.
+    if (ending->replaced && !label.name.empty()) {
+      const Outcome<bool> replaced = co_await was_replaced(offer->id, label.name, ending->rank.stamp, limit.deadline);
+      if (!replaced) {
+        co_return replaced.failure();
+      }
+      if (*replaced) {
+        continue;
+      }
     }
     // The lowest rank above what was read. So however late it arrives, it overrides no write that began later.
     const Stamp stamp = just_after(std::max(ending->rank, listing.rank()).stamp);
@@ -112,7 +169,10 @@ Task<Outcome<Absorbed>> Restorer::bring_back(CopiedItem item, const PublisherKey
     CopiedItem anew;
     offer->record->add_to(anew.entries, version);
     add_listing(anew.entries, *key, *offer->record, version,
-                {.label = label, .thumbnail = listing.thumbnail, .stamp = stamp, .withdrawal_stamp = stamp});
+                {.label = label,
+                 .thumbnail = withdraws_thumbnails ? "" : listing.thumbnail,
+                 .stamp = stamp,
+                 .withdrawal_stamp = stamp});
     const Outcome<Absorbed> absorbed = co_await absorb(std::move(anew), limit.deadline, mode);
     if (!absorbed) {
       co_return absorbed;

@@ -6,6 +6,7 @@
 #include "dht/consensus/lineage.h"
 #include "search/records/catalogue_entry.h"
 #include "search/records/filing_choice.h"
+#include "search/records/outlived_removal.h"
 
 namespace mosaic::search {
 
@@ -170,7 +171,7 @@ LooseStatements AbsorbRun::read_stored(const StoredRecord& record) const {
   LooseStatements stored;
   for (const layout::Tag publisher : offer_.publishers) {
     store_.scan_prefix(record.id.key, layout::tombstone_name(record.id, publisher), [&](const dht::Entry& entry) {
-      const std::optional<wire::Statement> statement = parse_statement(entry.value);
+      const std::optional<wire::Statement> statement = statement_to_merge(store_, entry);
       if (statement && (statement->removed() || find_live(record, entry.name) != nullptr)) {
         stored.emplace(entry.name, LooseStatement(*statement, entry.version, dht_.lineage().digest()));
       }

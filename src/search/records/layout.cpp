@@ -162,7 +162,9 @@ std::optional<ImageId> catalogue_image(std::string_view entry_name) {
   ByteReader reader(entry_name);
   reader.take(1 + sizeof(Tag));
   const auto id = reader.read<ImageId>();
-  return reader.ok() && reader.done() ? std::optional(id) : std::nullopt;
+  // A listing's name is just as long.
+  const bool has_kind = entry_name.starts_with(kCatalogueKind) || entry_name.starts_with(kIntentKind);
+  return has_kind && reader.ok() && reader.done() ? std::optional(id) : std::nullopt;
 }
 
 }  // namespace mosaic::search::layout

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 namespace mosaic::search {
 namespace {
 
@@ -35,12 +37,12 @@ TEST(ArchiveFile, IsCutOffWhereverItEndsEarly) {
 
 TEST(ArchiveFile, AChangedByteIsNoticedAndCostsOneItemAtMost) {
   const std::string whole = archive_of(three_items());
-  for (size_t at = ArchiveWriter::begin().size(); at < whole.size(); ++at) {
+  for (size_t at = 0; at < whole.size(); ++at) {
     std::string file = whole;
     file[at] ^= 0x10;
     ArchiveReader reader(file);
     const bool is_in_end = at >= whole.size() - ArchiveWriter().end().size();
-    EXPECT_EQ(reader.rest().size(), is_in_end ? 3 : 2) << at;
+    EXPECT_EQ(reader.rest().size(), is_in_end || at < ArchiveWriter::begin().size() ? 3 : 2) << at;
     EXPECT_EQ(reader.flaw(), is_in_end ? Flaw::cut_off : Flaw::damaged) << at;
   }
 }
@@ -55,6 +57,7 @@ TEST(ArchiveFile, AWholeItemThatIsMissingIsNoticed) {
 
 TEST(ArchiveFile, OtherFilesAndLaterFormatsGiveNothing) {
   std::string file = archive_of(three_items());
+  std::ranges::replace(file, '\xf3', '\xf4');
   ++file[ArchiveWriter::begin().size() - 1];
   EXPECT_EQ(ArchiveReader(file).flaw(), Flaw::newer_format);
   EXPECT_TRUE(ArchiveReader(file).rest().empty());

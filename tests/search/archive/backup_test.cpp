@@ -206,6 +206,65 @@ TEST(Backup, HasEveryImageOnceThoughNoPeerHoldsAWholePart) {
   EXPECT_EQ(backed_up, published);
 }
 
+TEST(Backup, KeepsAListingWhoseEditHasOutlivedARemoval) {
+  BackedUpNetwork old;
+  const ImageId id = id_of(picture(1));
+  old.add(1, {.name = "a"});
+  old.world.run_for(1s);
+  dht::Batch late_removal;
+  add_tombstone(late_removal, PublisherKey(RecordNetwork::kOurKey), id,
+                old.world.run(old.node(kOurs).dht().take_version(id.key, old.soon())).value(), std::nullopt,
+                stamp_after(Stamp::none, old.world.host(kOurs).clock()));
+  old.world.run_for(1s);
+  old.edit(1, {.name = "a", .title = "edited"});
+  for (const size_t holder : old.holders_of(id)) {
+    ASSERT_TRUE(old.node(holder).store().apply(late_removal));
+  }
+  old.world.run_for(RecordNetwork::kTidyTime);
+  ASSERT_EQ(old.texts(1), Texts{"a=edited"});
+
+  Backup backup = old.back_up();
+  for (const uint64_t seed : {2, 3}) {
+    BackedUpNetwork fresh(seed);
+    fresh.restore(backup);
+    EXPECT_EQ(fresh.texts(1), Texts{"a=edited"});
+    std::ranges::reverse(backup);
+  }
+  old.edit(1, {.name = "a", .title = "later"});
+  EXPECT_EQ(old.restore(backup).taken, 0);
+  EXPECT_EQ(old.texts(1), Texts{"a=later"});
+}
+
+TEST_P(IntoANewNetwork, ComesWhatWasReplacedOrRenamedDuringTheBackup) {
+  constexpr uint32_t kNames = 40;
+  BackedUpNetwork old;
+  for (uint32_t number = 0; number < kNames; ++number) {
+    old.add(number, {.name = std::to_string(number)});
+  }
+  const auto move_all = [&] {
+    for (uint32_t number = 0; number < kNames; number += 2) {
+      EXPECT_TRUE(old.replace(kOurs, picture(kNames + number), {.name = std::to_string(number)}));
+      old.add(number + 1, {.name = "renamed " + std::to_string(number)});
+      old.end(number + 1, std::to_string(number + 1));
+    }
+    old.world.run_for(RecordNetwork::kTidyTime);
+  };
+  const auto read = [&](const BackupQuery& query) {
+    if (query.part == BackupQuery::kParts / 2 && query.after.empty()) {
+      move_all();
+    }
+    return old.world.run(old.node(kOurs).backups().read(query, old.soon()));
+  };
+  const Backup backup =
+      read_whole_backup(read, GetParam() ? std::optional(old.node(kOurs).publisher().id()) : std::nullopt).value();
+
+  BackedUpNetwork fresh(2);
+  fresh.restore(backup);
+  for (uint32_t number = 0; number < kNames; ++number) {
+    EXPECT_TRUE(fresh.finds(number) || fresh.finds(kNames + number)) << number;
+  }
+}
+
 TEST(Backup, OfOnePublisherWaitsForARebuiltCatalogue) {
   BackedUpNetwork network(1, 17);
   const PublisherId publisher = network.node(kOurs).publisher().id();
