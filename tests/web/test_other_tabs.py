@@ -85,6 +85,17 @@ def test_a_newer_title_is_shown_before_it_is_replaced(page, network, pair, befor
     assert page.one("#mine-status").text == f"Saved {pair[0]}."
 
 
+def test_a_title_that_changes_during_a_save_stays(page, network, pair):
+    spoil_writes(page, "if (count === 1) await released();")
+    type_title(page, "Mine", Keys.ENTER, opening=pair[0])
+    page.until(lambda: page.browser.execute_script("return 'release' in window"))
+    change_elsewhere(network, pair[0], "Newer")
+    release_write(page)
+    page.until(lambda: "Saving" not in page.texts("#mine-status")[0])
+    assert saved_titles(network, pair[0]) == ["Newer"]
+    assert "Title: “Newer”" in page.one("#edit-status").text
+
+
 @pytest.mark.parametrize("title", ["Corrected", "", "Old", None])
 @pytest.mark.parametrize("was_listed", [False, True])
 def test_a_retry_undoes_no_change(page, network, tmp_path, was_listed, title):

@@ -136,6 +136,11 @@ std::optional<std::set<search::Rank>> parse_versions(std::string_view text) {
   return text.empty() ? std::set<search::Rank>() : parse_list<search::Rank>(text);
 }
 
+std::optional<std::set<search::Rank>> read_seen(Parameters& parameters) {
+  return parameters.parsed("seen", fmt::format("up to {} versions, separated by commas", search::kTombstonesAtOnce),
+                           parse_versions);
+}
+
 // Tells which page was read, if the file has others.
 Json with_paging(Json answer, const vision::Paging& paging) {
   if (paging.pages > 1) {
@@ -154,8 +159,7 @@ Reply publish_image(Call call) {
   auto only = call.parameters.parsed("replaces",
                                      fmt::format("1 to {} images' ids, separated by commas", search::kTombstonesAtOnce),
                                      parse_list<search::ImageId>);
-  edit.seen = call.parameters.parsed(
-      "seen", fmt::format("up to {} versions, separated by commas", search::kTombstonesAtOnce), parse_versions);
+  edit.seen = read_seen(call.parameters);
   const bool replace = call.parameters.flag("replace") || only;
   if (call.parameters.failure()) {
     co_return *call.parameters.failure();
@@ -197,6 +201,7 @@ Reply publish_image(Call call) {
 
 Reply edit_listing(Call call) {
   search::ListingEdit edit = read_edit(call.parameters);
+  edit.seen = read_seen(call.parameters);
   if (call.parameters.failure()) {
     co_return *call.parameters.failure();
   }

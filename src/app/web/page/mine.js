@@ -11,6 +11,8 @@ import { thumbnail } from "./thumbnails.js";
 import { failures, forgetFailures, keyOf, track } from "./unsaved.js";
 
 const CARDS_AT_A_TIME = 60;
+// Of an edit whose listing changes between its read and its write.
+const MOST_TRIES = 3;
 // An edit that ends so has changed nothing.
 const REFUSALS = ["edited_since", "not_found", "too_large"];
 
@@ -183,7 +185,7 @@ async function remove(own) {
 }
 
 // Throws an error with the `newer` texts if the draft would replace any that the user has not seen.
-async function sendDraft(own, draft) {
+async function sendDraft(own, draft, tries = MOST_TRIES) {
   const { listings } = await request("GET", `${pathOf(own)}/mine`, { query: { name: own.name } });
   const listed = listings.find(({ name }) => name === own.name);
   if (!listed) throw new ApiError("not_found");
@@ -191,7 +193,11 @@ async function sendDraft(own, draft) {
   const newer = fields.filter((field) => !draft[field].mayReplace.includes(listed[field])).map((field) => [field, listed[field]]);
   if (newer.length > 0) throw Object.assign(new ApiError("edited_since"), { newer: Object.fromEntries(newer) });
   const texts = Object.fromEntries(fields.map((field) => [field, draft[field].text]));
-  return write("PATCH", pathOf(own), { query: { name: own.name, ...texts } });
+  return write("PATCH", pathOf(own), { query: { name: own.name, ...texts, seen: listed.version } }).catch((error) => {
+    if (!error.unseen) throw error;
+    if (tries === 1) throw new ApiError("busy");
+    return sendDraft(own, draft, tries - 1);
+  });
 }
 
 async function save(own, { draft, texts, onSaved }) {
