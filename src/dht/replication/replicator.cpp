@@ -74,6 +74,8 @@ std::map<Key, Batch> Replicator::admit(const Batch& batch, const wire::WriteRequ
                                        wire::WriteReply::Outcome& outcome, size_t& reason_bytes) {
   const Epoch only_in_epoch = part.only_in_epoch();
   outcome.set_status(wire::WriteReply::SAVED);
+  // Judged again, a write could be refused for another that was built on it.
+  const bool is_judged = !part.past_guards() && (only_in_epoch == 0 || !taken_.contains(batch));
   std::set<Key> excluded;
   for (const Entry& entry : batch) {
     if (excluded.contains(entry.key)) {
@@ -86,7 +88,7 @@ std::map<Key, Batch> Replicator::admit(const Batch& batch, const wire::WriteRequ
     }
     const bool leads = replica != nullptr && replica->leads() && replica->config().epoch >= only_in_epoch;
     std::optional<std::string> reason;
-    if (leads && !part.past_guards()) {
+    if (leads && is_judged) {
       reason = first_reason_against(entry, guards_);
       if (!reason && !background) {
         reason = first_reason_against(entry, foreground_guards_);
@@ -127,12 +129,16 @@ Task<wire::WriteReply> Replicator::take_write(wire::WriteRequest request, bool b
     wire::WriteReply::Outcome* outcome = reply.add_outcomes();
     if (const std::optional<Batch> batch = Batch::parse(std::move(*part.mutable_entries()))) {
       for (auto& [first, entries] : admit(*batch, part, background, *outcome, reason_bytes)) {
-        if (part.wants_version()) {
-          outcome->set_version(static_cast<uint64_t>(next_version(*replicas_.containing(first))));
-          continue;
+        Replica& replica = *replicas_.containing(first);
+        if (!part.wants_version()) {
+          Future<bool> saved = write_as_first_holder(replica, entries, haste_of(request), part.only_in_epoch() != 0);
+          savings.emplace_back(outcome, std::move(entries), std::move(saved));
+        } else if (replica.leads()) {
+          outcome->set_version(static_cast<uint64_t>(next_version(replica)));
+        } else {
+          // A guard's read has met damage.
+          outcome->add_unsaved_keys(static_cast<uint64_t>((*entries.begin()).key));
         }
-        Future<bool> saved = write_as_first_holder(*replicas_.containing(first), entries, haste_of(request));
-        savings.emplace_back(outcome, std::move(entries), std::move(saved));
       }
     }
   }
@@ -170,7 +176,7 @@ bool Replicator::apply(Replica& replica, const Batch& batch) {
   return true;
 }
 
-Future<bool> Replicator::write_as_first_holder(Replica& replica, const Batch& batch, Haste haste) {
+Future<bool> Replicator::write_as_first_holder(Replica& replica, const Batch& batch, Haste haste, bool may_come_again) {
   const Promise<bool> saved(context_.clock());
   // Damage can come to light between a caller's check and its write.
   if (!replica.leads() || !replicas_.lineage().is_confirmed() || !context_.can_save_writes(replica.config()) ||
@@ -178,6 +184,9 @@ Future<bool> Replicator::write_as_first_holder(Replica& replica, const Batch& ba
       !holder_room_.try_to_take(replica.config(), batch) || !apply(replica, batch)) {
     saved.set(false);
     return saved.future();
+  }
+  if (may_come_again) {
+    taken_.add(batch, context_.now());
   }
   auto open = std::ranges::find_if(gathering_, [&](const std::shared_ptr<Round>& round) {
     return round->config.range == replica.config().range && round->config.epoch == replica.config().epoch &&

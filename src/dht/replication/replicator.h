@@ -10,6 +10,7 @@
 #include "dht/replication/detours.h"
 #include "dht/replication/flush_pace.h"
 #include "dht/replication/holder_room.h"
+#include "dht/replication/taken_writes.h"
 
 namespace mosaic::dht {
 
@@ -24,7 +25,8 @@ class Replicator {
   void add_write_guard(WriteGuard guard) { guards_.push_back(std::move(guard)); }
   void add_foreground_write_guard(WriteGuard guard) { foreground_guards_.push_back(std::move(guard)); }
   Version next_version(const Replica& replica);
-  Future<bool> write_as_first_holder(Replica& replica, const Batch& batch, Haste haste = Haste::prompt);
+  Future<bool> write_as_first_holder(Replica& replica, const Batch& batch, Haste haste = Haste::prompt,
+                                     bool may_come_again = false);
 
   // Fails the writes that were waiting on an epoch that has ended, so that they are retried in the new one.
   void epoch_changed(Range range);
@@ -68,6 +70,8 @@ class Replicator {
   HolderRoom holder_room_{context_};
   std::vector<WriteGuard> guards_;
   std::vector<WriteGuard> foreground_guards_;
+  // Only those that are bound to an epoch, since no other first holder can get them.
+  TakenWrites taken_;
   uint64_t tickets_ = 0;
 
   Rounds gathering_;

@@ -53,6 +53,23 @@ bool needs_deleting(storage::DiskStore& store, const StoredRecord& record) {
          (record.summary || record.removed_at > record.body_version || !record.unsettled_listings(store).empty());
 }
 
+// Those that have ended its unsettled listings.
+std::vector<dht::Batch> unsettled_tombstones(storage::DiskStore& store, const StoredRecord& record) {
+  std::set<std::string> names;
+  for (const StoredListing& listing : record.unsettled_listings(store)) {
+    if (!listing.live && !listing.statement.empty()) {
+      names.insert(listing.entry_name(record.id));
+    }
+  }
+  std::vector<dht::Batch> batches(1);
+  for (const std::string& name : names) {
+    if (const std::optional<storage::StoredValue> stored = store.get(record.id.key, name)) {
+      with_room(batches).add({record.id.key, name, stored->version, stored->value});
+    }
+  }
+  return batches;
+}
+
 // Some finished records never look settled. Queued at every sweep, enough of them would overflow the queue for ever.
 std::optional<Duration> grace_if_untidy(storage::DiskStore& store, ImageId id) {
   if (is_settled(store, id)) {
@@ -267,6 +284,18 @@ Task<bool> Finisher::tidy(ImageId id) {
     co_return true;
   }
   StoredRecord record = StoredRecord::read_unsettled(store_, id);
+  // Until every holder has a tombstone, the next first holder may renew its listing, and that needs its parts.
+  for (std::vector<dht::Batch> saved;; record = StoredRecord::read_unsettled(store_, id)) {
+    std::vector<dht::Batch> tombstones = unsettled_tombstones(store_, record);
+    if (tombstones.front().empty() ||
+        std::ranges::equal(tombstones, saved, {}, &dht::Batch::bytes, &dht::Batch::bytes)) {
+      break;
+    }
+    saved = tombstones;
+    if (!co_await save_in_turn(std::move(tombstones))) {
+      co_return false;
+    }
+  }
   visits_.at(id).finishes_publish = std::ranges::any_of(record.unsettled_listings(store_), &StoredListing::live);
   if (needs_deleting(store_, record) && !co_await delete_image(record)) {
     co_return false;

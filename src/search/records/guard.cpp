@@ -81,10 +81,20 @@ std::optional<Objection> object_to_revival(const Arrival& arrival) {
   return removed_at > ignored ? std::optional(Objection{.kind = Objection::Kind::removed}) : std::nullopt;
 }
 
+// A tombstone that was meant for one listing must end no other, even if that arrives later.
+bool is_beneath_anothers_tombstone(const Arrival& arrival) {
+  const auto ended = std::ranges::find(arrival.record.listings, arrival.slot, &StoredListing::slot);
+  if (ended == arrival.record.listings.end() || ended->version <= arrival.version) {
+    return false;
+  }
+  const std::optional<wire::Statement> tombstone = parse_statement(ended->statement);
+  return tombstone && tombstone->has_only_after() && parse_rank(tombstone->only_after()).version != arrival.version;
+}
+
 std::optional<Objection> object_to_sealed(const Arrival& arrival) {
   const ImageId id = arrival.record.id;
   const StoredListing* stored = live_listing(arrival.record, arrival.slot);
-  bool sealed = false;
+  bool sealed = is_beneath_anothers_tombstone(arrival);
   arrival.store.scan_prefix(id.key, layout::slot_name(layout::kSealKind, id, arrival.slot), [&](const auto& seal) {
     sealed |= arrival.version < seal.version;
     return true;

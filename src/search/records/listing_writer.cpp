@@ -2,16 +2,86 @@
 
 #include <algorithm>
 
+#include "dht/era.h"
 #include "search/records/catalogue_entry.h"
+#include "search/records/stored_record.h"
 #include "search/records/write_failures.h"
 
 namespace mosaic::search {
 
+namespace {
+
+// For a write to reach the other holders, or news of its successor to reach a first holder.
+constexpr Duration kPauseAfterDisagreement = 100ms;
+
+bool lacks_room_for(const Label& label, const Record& record) {
+  size_t bytes = room_for(layout::encode_label(label));
+  for (const OwnListing& other : record.own.listings) {
+    bytes += other.label.name != label.name ? room_for(layout::encode_label(other.label)) : 0;
+  }
+  // A merge can leave a publisher with more than an answer holds.
+  const bool fills_the_answer = record.has_more_listings && record.own.listings.size() == record.listings.size();
+  return bytes > kMaxListingBytesPerPublisher || fills_the_answer;
+}
+
+bool bears_out(const Record& record, Objection::Kind kind, const PublishJob& job) {
+  switch (kind) {
+    case Objection::Kind::listing_differs: {
+      const OwnListing* live = record.own.find(job.edit.name);
+      return job.stored.version == (live != nullptr ? live->version : dht::Version::none);
+    }
+    case Objection::Kind::too_many_listings:
+      return lacks_room_for(job.label(), record);
+    case Objection::Kind::key_taken:
+      return record.live() && record.id != job.record.id;
+    default:
+      return true;
+  }
+}
+
+}  // namespace
+
+ListingWriter::ListingWriter(Clock& clock, dht::Dht& dht, RecordReader& records, Names& names, const PublisherKey& key)
+    : clock_(clock), dht_(dht), records_(records), names_(names), key_(key) {
+  dht.add_write_guard([&records](const dht::Entry& entry) -> std::optional<std::string> {
+    if (entry.name.starts_with(layout::kProbeKind) && records.awaits_hand_in(entry.key)) {
+      return Objection{.kind = Objection::Kind::in_debt, .awaits_hand_in = true}.reason();
+    }
+    return std::nullopt;
+  });
+}
+
 Task<Outcome<dht::Version>> ListingWriter::announce(PublishJob* job) {
+  // An intent cannot be taken back, so a publish that will be refused should hear so first.
+  const Outcome<dht::Version> version = co_await take_version(job);
+  if (!version) {
+    co_return version;
+  }
+  const bool may_be_set_back = job->stored.version < dht::dawn_of(dht::era_of(dht::epoch_of(*version)));
+  if (may_be_set_back && !co_await recall_lost(job)) {
+    co_return unread();
+  }
+  // A removal by name must be able to find every listing, however this publish ends.
+  if (!job->edit.name.empty()) {
+    dht::Batch intent;
+    layout::add_intent(intent, job->record.id, layout::Slot::of(key_.id(), job->edit.name), *version);
+    if (!is_saved(co_await dht_.write(std::move(intent), {.deadline = job->limit.deadline, .crowded = true}))) {
+      co_return not_saved("the listing's name");
+    }
+  }
+  co_return version;
+}
+
+Task<bool> ListingWriter::recall_lost(PublishJob* job) {
+  std::optional<LostListing> lost =
+      co_await names_.find_lost(job->record.id, job->edit.name, job->stored.version, job->limit.deadline);
+  job->lost = lost.value_or(LostListing());
+  co_return lost.has_value();
+}
+
+Task<Outcome<dht::Version>> ListingWriter::take_version(PublishJob* job) {
   const ImageId image = job->record.id;
   const auto slot = layout::Slot::of(key_.id(), job->edit.name);
-  // An intent cannot be taken back, so a publish that will be refused should hear so first.
-  dht::WriteResult result;
   for (;;) {
     wire::Statement outline;
     outline.set_label(layout::encode_label(job->label()));
@@ -19,26 +89,45 @@ Task<Outcome<dht::Version>> ListingWriter::announce(PublishJob* job) {
     outline.set_origin(static_cast<uint64_t>(job->seniority));
     dht::Batch probe;
     probe.add({image.key, layout::slot_name(layout::kProbeKind, image, slot), {}, outline.SerializeAsString()});
-    result = co_await dht_.take_version_unless_refused(std::move(probe), job->limit.deadline);
-    if (result.refusals.empty()) {
-      break;
-    }
-    if (std::optional<Failure> failure = job->meet(Objection::parse(result.refusals.front().reason))) {
+    const dht::WriteResult result = co_await dht_.take_version_unless_refused(std::move(probe), job->limit.deadline);
+    Objection objection = result.refusals.empty() ? Objection() : Objection::parse(result.refusals.front().reason);
+    // This peer's own notice may not have reached the holders yet.
+    if (objection.awaits_hand_in || records_.awaits_hand_in(image.key)) {
+      if (clock_.now() + kHandInPoll >= job->limit.deadline) {
+        co_return Failure{Failure::Kind::busy,
+                          "a peer is still handing in records that may have this listing; try again"};
+      }
+      co_await Sleep(clock_, kHandInPoll);
+    } else if (result.version != dht::Version::none) {
+      co_return result.version;
+    } else if (result.refusals.empty()) {
+      co_return not_saved("the image's record");
+    } else if (std::optional<Failure> failure = co_await meet(job, std::move(objection))) {
       co_return *failure;
     }
   }
-  if (result.version == dht::Version::none) {
-    co_return not_saved("the image's record");
+}
+
+Task<std::optional<Failure>> ListingWriter::meet(PublishJob* job, Objection objection) {
+  const Objection::Kind kind = objection.kind;
+  std::optional<Failure> failure = job->meet(std::move(objection));
+  if (!failure || (failure->kind == Failure::Kind::busy && job->purpose != PublishJob::Purpose::renew)) {
+    co_return failure;
   }
-  // A removal by name must be able to find every listing, however this publish ends.
-  if (!job->edit.name.empty()) {
-    dht::Batch intent;
-    layout::add_intent(intent, image, slot, result.version);
-    if (!is_saved(co_await dht_.write(std::move(intent), {.deadline = job->limit.deadline, .crowded = true}))) {
-      co_return not_saved("the listing's name");
-    }
+  const ImageId id = job->record.id;
+  RecordQuery query = kind == Objection::Kind::key_taken ? RecordQuery{.key = id.key}
+                                                         : RecordQuery::of_own(id, key_.id(), job->edit.name);
+  const std::optional<Record> record = co_await records_.read(std::move(query), job->limit.deadline);
+  if (record && bears_out(*record, kind, *job)) {
+    co_return failure;
   }
-  co_return result.version;
+  // No listing has this version, so the next try is handed the live one again.
+  job->stored.version = dht::Version::final;
+  if (!record || clock_.now() + kPauseAfterDisagreement >= job->limit.deadline) {
+    co_return unread();
+  }
+  co_await Sleep(clock_, kPauseAfterDisagreement);
+  co_return std::nullopt;
 }
 
 Task<dht::WriteResult> ListingWriter::send(PublishJob* job, dht::Version version) {
@@ -90,7 +179,7 @@ Task<ListingWriter::Renewal> ListingWriter::renew(ImageId id, std::string name, 
       co_return saved ? Renewal::saved : Renewal::failed;
     }
     if (result.status == dht::WriteResult::Status::busy ||
-        (!result.refusals.empty() && job.meet(Objection::parse(result.refusals.front().reason)))) {
+        (!result.refusals.empty() && co_await meet(&job, Objection::parse(result.refusals.front().reason)))) {
       break;
     }
   }

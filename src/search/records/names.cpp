@@ -12,26 +12,48 @@ namespace mosaic::search {
 
 namespace {
 
+// The question is the name of a catalogue's entry. The answer is its version and value, or empty.
+constexpr dht::ServiceId kCatalogueEntryService{27};
+
 size_t count_texts(const Label& label) { return (~label.empty_texts()).count(); }
 
-// An edit that overlaps a replacement can keep the old listing alive. This gives both listings the label that
-// `successor` would have if the edit had come first. False if none that it took over from is still live.
-bool catch_up(OwnListing& successor, std::map<ImageId, OwnListing>& listings) {
-  bool has_predecessor = false;
+// A catalogue hears only of what every holder of the record has, so it is ahead only if the record was lost or set
+// back. REQUIRES: the record was read later.
+bool is_ahead(const LostListing& listed, const OwnState& own, const std::string& name) {
+  const OwnListing* live = own.find(name);
+  return listed.version > (live != nullptr ? live->version : rank_of_ending(own, name).value_or(Rank()).version);
+}
+
+bool has_ended(const OwnListing& carrier, ImageId id, const OwnListing& listing) {
+  for (const dht::Entry& tombstone : carrier.replaces) {
+    if (tombstone.key == id.key && tombstone.version > listing.version) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// An edit that overlaps a replacement can keep the old listing alive. This gives both listings the label that the
+// successor would have if the edit had come first. Returns those that it took over from, with their tombstones'
+// versions.
+std::map<ImageId, dht::Version> catch_up(ImageId id, std::map<ImageId, OwnListing>& listings) {
+  OwnListing& successor = listings.at(id);
+  std::map<ImageId, dht::Version> predecessors;
   for (const dht::Entry& tombstone : successor.replaces) {
     const std::optional<layout::ParsedName> name = layout::parse_name(tombstone);
     const auto found = name ? listings.find(name->id) : listings.end();
-    if (found == listings.end() || found->second.origin > tombstone.version) {
+    if (found == listings.end() || found->second.origin > tombstone.version ||
+        has_ended(found->second, id, successor)) {
       continue;
     }
-    has_predecessor = true;
+    predecessors.emplace(found->first, tombstone.version);
     if (OwnListing& old = found->second; old.version > tombstone.version) {
       successor.label.copy_from(old.label, successor.inherited & old.edits.texts_after(tombstone.version));
       successor.label.thumbnail_withdrawn |= old.label.thumbnail_withdrawn && old.edits.withdrawal > tombstone.version;
       old.label = successor.label;
     }
   }
-  return has_predecessor;
+  return predecessors;
 }
 
 Legacy legacy_of(std::map<ImageId, OwnListing> listings, ImageId heir) {
@@ -45,9 +67,16 @@ Legacy legacy_of(std::map<ImageId, OwnListing> listings, ImageId heir) {
     }
   }
   for (auto& [id, listing] : listings) {
-    if (catch_up(listing, listings) && id == heir) {
+    const std::map<ImageId, dht::Version> predecessors = catch_up(id, listings);
+    if (id == heir && !predecessors.empty()) {
       legacy.heir_caught_up = listing.label;
+    } else if (predecessors.contains(heir)) {
+      // One that is done beside the heir has failed, so it need not count as later than the heir's edits.
+      legacy.heir_keeps = listing.done ? listings.at(heir).edits.texts_after(predecessors.at(heir)) : Label::Texts();
     }
+  }
+  if (legacy.heir_caught_up) {
+    legacy.heir_keeps.reset();
   }
   std::multimap<size_t, Label, std::greater<>> labels_by_texts;
   for (const auto& [id, listing] : listings) {
@@ -118,13 +147,37 @@ Task<Outcome<Namesakes>> Names::find(std::string name, Time deadline) {
       }
       for (const CatalogueItem& item : page->items) {
         namesakes.versions[item.id] = std::max(namesakes.versions[item.id], item.version);
-        namesakes.any_in_catalogue |= items == CatalogueQuery::Items::listings;
+        if (items == CatalogueQuery::Items::listings) {
+          namesakes.in_catalogue[item.id] = {item.version, item.label};
+        }
       }
+      namesakes.is_paged |= !page->next.empty();
+      namesakes.first_claim = std::min(namesakes.first_claim, page->claim);
       namesakes.claim = std::max(namesakes.claim, page->claim);
       query.after = page->next;
     } while (!query.after.empty());
   }
   co_return namesakes;
+}
+
+Task<std::optional<LostListing>> Names::find_lost(ImageId id, std::string name, dht::Version stored, Time deadline) {
+  const auto slot = layout::Slot::of(key_.id(), name);
+  const auto entry = co_await dht_.reads().read(kCatalogueEntryService, layout::catalogue_key(id, slot),
+                                                layout::catalogue_name(layout::kCatalogueKind, id, slot), deadline);
+  if (!entry) {
+    co_return std::nullopt;
+  }
+  ByteReader reader(*entry);
+  LostListing listed{.version = reader.read<dht::Version>()};
+  if (listed.version <= stored) {
+    co_return LostListing();
+  }
+  listed.label = layout::parse_label(listed_label(reader.rest()).value_or("")).value_or(Label());
+  const std::optional<Record> record = co_await records_.read(RecordQuery::of_own(id, key_.id(), name), deadline);
+  if (!record) {
+    co_return std::nullopt;
+  }
+  co_return is_ahead(listed, record->own, name) ? listed : LostListing();
 }
 
 dht::Batch Names::first_tombstones(const std::string& name, const Namesakes& namesakes,
@@ -169,7 +222,7 @@ Task<std::optional<Legacy>> Names::read_legacy(std::string name, Namesakes names
     std::vector<Task<std::optional<OwnListing>>> reads;
     for (; !left.empty() && reads.size() < kTombstonesAtOnce; left.erase(left.begin())) {
       ids.push_back(left.begin()->first);
-      reads.push_back(read_last(name, ids.back(), left.begin()->second, deadline));
+      reads.push_back(read_last(name, ids.back(), left.begin()->second, namesakes.in_catalogue[ids.back()], deadline));
     }
     std::vector<std::optional<OwnListing>> listings = co_await when_all(clock_, std::move(reads));
     for (size_t i = 0; i < ids.size(); ++i) {
@@ -188,7 +241,8 @@ Task<std::optional<Legacy>> Names::read_legacy(std::string name, Namesakes names
   co_return legacy;
 }
 
-Task<std::optional<OwnListing>> Names::read_last(std::string name, ImageId id, dht::Version last, Time deadline) {
+Task<std::optional<OwnListing>> Names::read_last(std::string name, ImageId id, dht::Version last, LostListing listed,
+                                                 Time deadline) {
   const std::optional<Record> record = co_await records_.read(RecordQuery::of_own(id, key_.id(), name), deadline);
   if (!record) {
     co_return std::nullopt;
@@ -209,8 +263,19 @@ Task<std::optional<OwnListing>> Names::read_last(std::string name, ImageId id, d
     }
     listing = Objection::parse(result.refusals.front().reason).listing;
   }
+  if (listed.version > listing.version && is_ahead(listed, record->own, name)) {
+    listing = {.label = std::move(listed.label), .version = listed.version};
+  }
   listing.rank.stamp = std::max(listing.rank.stamp, record->own.latest_stamp());
   co_return listing;
+}
+
+std::optional<Rank> rank_of_ending(const OwnState& own, const std::string& name) {
+  if (own.find(name) != nullptr) {
+    return std::nullopt;
+  }
+  const auto ending = std::ranges::find(own.ended, layout::tag_of(name), &OwnEnding::name);
+  return ending != own.ended.end() ? ending->rank : own.removed_at;
 }
 
 std::map<dht::Key, Stamp> stamps_of_overtakers(const dht::WriteResult& result) {

@@ -18,16 +18,30 @@ namespace mosaic::search {
 // Signing so many keeps this thread from searches for a few milliseconds, and they fit one message beside a record.
 inline constexpr size_t kTombstonesAtOnce = 256;
 
+// What a catalogue says of a listing. It counts in place of a record that a recovery or a restore has left behind it.
+struct LostListing {
+  dht::Version version = dht::Version::none;
+  // Empty if the listing was removed.
+  Label label;
+};
+
 // Every listing of a name that is live, or that a publish whose intent is saved may yet bring.
 struct Namesakes {
   // The highest version that each image's listing can have.
   std::map<ImageId, dht::Version> versions;
   // No older than any claim that was saved before one of these publishes took its version.
   dht::Version claim = dht::Version::none;
-  // False if the catalogue has only intents.
-  bool any_in_catalogue = false;
+  // The same, as the first page was read.
+  dht::Version first_claim = dht::Version::final;
+  // The intents or the listings took several pages.
+  bool is_paged = false;
+  // Empty if the catalogue has only intents.
+  std::map<ImageId, LostListing> in_catalogue;
   // The stamps for those tombstones that are known to have been overtaken.
   std::map<dht::Key, Stamp> overtaken_at;
+
+  // A replacement with a later claim can move the listing from an unread page to one that was read.
+  bool may_miss_a_move_since(dht::Version earlier_claim) const { return is_paged && claim != earlier_claim; }
 };
 
 // What a replacement takes over.
@@ -44,6 +58,8 @@ struct Legacy {
   std::map<ImageId, dht::Version> replaced_at;
   // If the heir's own listing has taken over from one of them before: its label, with their edits since.
   std::optional<Label> heir_caught_up;
+  // If instead one of them has taken over from the heir's, which an edit has kept alive: the texts that still count.
+  std::optional<Label::Texts> heir_keeps;
 
   // Then that listing's texts are out of date.
   bool is_replaced(ImageId id, dht::Version listing) const {
@@ -72,6 +88,9 @@ class Names {
   Task<std::optional<Winner>> find_winner(std::string name, dht::Version claim, Time deadline);
   // After a forced recovery, it waits until the catalogue has heard of every listing again.
   Task<Outcome<Namesakes>> find(std::string name, Time deadline);
+  // With no version unless the catalogue is ahead of the record, whose live listing is known to be `stored` or later.
+  // Nothing if the deadline passed.
+  Task<std::optional<LostListing>> find_lost(ImageId id, std::string name, dht::Version stored, Time deadline);
   // Afterwards, no write that `end` would cover can be acknowledged unless the result reflects it. Nothing if the
   // deadline passed. `heirs_own` is the listing that the write will amend, and so one that its first holder will check.
   // REQUIRES: `heir` is not among the namesakes.
@@ -85,7 +104,8 @@ class Names {
  private:
   // The image's listing of that name, with no version if none is live. Writes up to `last` that it lacks are refused.
   // Either way, its stamp is the latest that the publisher has in the record.
-  Task<std::optional<OwnListing>> read_last(std::string name, ImageId id, dht::Version last, Time deadline);
+  Task<std::optional<OwnListing>> read_last(std::string name, ImageId id, dht::Version last, LostListing listed,
+                                            Time deadline);
 
   Clock& clock_;
   dht::Dht& dht_;
@@ -93,6 +113,9 @@ class Names {
   CatalogueReader& catalogues_;
   const PublisherKey& key_;
 };
+
+// Of the removal or replacement that a publish of that name would undo.
+std::optional<Rank> rank_of_ending(const OwnState& own, const std::string& name);
 
 // For each key that was refused with `stamp_too_high`.
 std::map<dht::Key, Stamp> stamps_of_overtakers(const dht::WriteResult& result);

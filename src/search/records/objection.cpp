@@ -16,7 +16,8 @@ Objection Objection::parse(std::string_view reason) {
       .listing = parse_own_listing(encoded.listing(), layout::parse_label(encoded.label()).value_or(Label())),
       .thumbnail = {encoded.thumbnail(), encoded.shows_shared_thumbnail(), encoded.frees_shared_thumbnail()},
       .stamp = Stamp{encoded.stamp()},
-      .tombstone = dht::Batch::parse(encoded.tombstone()).value_or(dht::Batch())};
+      .tombstone = dht::Batch::parse(encoded.tombstone()).value_or(dht::Batch()),
+      .awaits_hand_in = encoded.awaits_hand_in()};
   for (ByteReader reader(encoded.keypoints()); !reader.done();) {
     objection.geometry.keypoints.push_back(reader.read<vision::Keypoint>());
   }
@@ -45,6 +46,7 @@ std::string Objection::reason() const {
   encoded.set_shows_shared_thumbnail(thumbnail.is_shared);
   encoded.set_frees_shared_thumbnail(thumbnail.frees_shared);
   encoded.set_stamp(static_cast<uint64_t>(stamp));
+  encoded.set_awaits_hand_in(awaits_hand_in);
   encoded.set_tombstone(tombstone.bytes());
   for (const layout::Tag name : names) {
     encoded.add_names(static_cast<uint64_t>(name));

@@ -25,7 +25,9 @@ struct Objection {
     below_fence = 'f',
     // The listing is not the one that the writer amended. Amend this one, and take a new version.
     listing_differs = 'l',
-    // A replacement has taken over the listing's texts without this write. Take a new version.
+    // A replacement has taken over the listing's texts without this write, or the removal of another version has
+    // overtaken
+    // it. Take a new version.
     sealed = 'x',
     // The listing was removed, and the writer asked not to bring it back.
     removed = 'r',
@@ -75,6 +77,8 @@ struct Objection {
   std::vector<layout::Tag> names;
   // With `edited_since`: as in the NewListing that the tombstone would miss.
   std::optional<dht::Key> spared_from;
+  // With `in_debt`: the true reason is that another copy of the record is on its way. Ask again.
+  bool awaits_hand_in = false;
 
   static Objection parse(std::string_view reason);
   std::string reason() const;

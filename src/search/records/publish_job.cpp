@@ -16,7 +16,41 @@ bool needs_live_listing(const PublishJob& job) {
 }
 
 Label own_label(const PublishJob& job) {
-  return job.legacy.is_replaced(job.record.id, job.stored.version) ? Label() : job.stored.label;
+  if (job.legacy.is_replaced(job.record.id, job.stored.version)) {
+    return {};
+  }
+  const Label& label = job.lost.version > job.stored.version ? job.lost.label : job.stored.label;
+  if (!job.legacy.heir_keeps) {
+    return label;
+  }
+  Label kept;
+  kept.copy_from(label, *job.legacy.heir_keeps);
+  return kept;
+}
+
+// The request, with the stored value of each part that another write has set since that try.
+ListingEdit edit_after(const PublishJob& job, dht::Version own_try) {
+  ListingEdit edit = job.edit;
+  if (own_try == dht::Version::none) {
+    return edit;
+  }
+  const Label::Texts edited = job.stored.edits.texts_after(own_try);
+  const std::array texts = {&edit.title, &edit.url, &edit.rights};
+  for (size_t i = 0; i < texts.size(); ++i) {
+    if (edited[i] && texts.at(i)->has_value()) {
+      *texts.at(i) = job.stored.label.*Label::kTexts.at(i);
+    }
+  }
+  if (job.stored.edits.withdrawal > own_try && edit.withdraws_thumbnail) {
+    edit.withdraws_thumbnail = job.stored.label.thumbnail_withdrawn;
+  }
+  return edit;
+}
+
+// Nothing tells whether that write came after the try, and must stay, or the try was never stored, and is still due.
+bool may_undo_a_later_write(const PublishJob& job) {
+  return job.cut_short_at > job.saved_at &&
+         edit_after(job, job.cut_short_at).applied_to({}) != edit_after(job, job.saved_at).applied_to({});
 }
 
 Label::Texts inherited(const PublishJob& job) {
@@ -74,7 +108,7 @@ Label PublishJob::label() const {
     before.copy_from(*legacy.heir_caught_up, stored.inherited);
   }
   before.fill_from(legacy.label);
-  return edit.applied_to(before);
+  return edit_after(*this, saved_at).applied_to(before);
 }
 
 dht::Batch PublishJob::owed_tombstones() const { return stored.done ? dht::Batch() : stored.replaces; }
@@ -88,7 +122,9 @@ NewListing PublishJob::listing(dht::Version version) const {
   const Edits edited = edits(*this, now, version);
   const bool is_new = stored.version == dht::Version::none;
   const bool would_revive = is_new || !(needs_live_listing(*this) || edit.unless_removed);
-  const bool keeps_thumbnail = !now.thumbnail_withdrawn && record.thumbnail.empty() && !stored_thumbnail.bytes.empty();
+  const bool has_brought_it = !is_new && stored.origin <= saved_at;
+  const bool keeps_thumbnail =
+      !now.thumbnail_withdrawn && (record.thumbnail.empty() || has_brought_it) && !stored_thumbnail.bytes.empty();
   const std::string brought_thumbnail = now.thumbnail_withdrawn ? "" : record.thumbnail;
   return {.label = now,
           .thumbnail = keeps_thumbnail ? stored_thumbnail.bytes : brought_thumbnail,
@@ -130,6 +166,9 @@ std::optional<Failure> PublishJob::meet(Objection objection) {
       stored_thumbnail = std::move(objection.thumbnail);
       if (needs_live_listing(*this) && stored.version == dht::Version::none) {
         return just_removed();
+      }
+      if (may_undo_a_later_write(*this)) {
+        return not_saved("the image's record");
       }
       if (stored.version != dht::Version::none && edit.has_missed(stored.rank) && label() != stored.label) {
         return not_seen(stored.rank, false);

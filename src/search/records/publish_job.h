@@ -30,13 +30,15 @@ struct PublishJob {
   // The live listing of this image and name, as far as it is known.
   OwnListing stored;
   KeptThumbnail stored_thumbnail;
+  LostListing lost;
   // Since when its publisher lists the image, if the first holder wants that marked.
   dht::Version seniority = dht::Version::none;
   // Of its latest try, or the one that the next must pass.
   Stamp stamp = Stamp::none;
   bool ranges_tried = false;
-  // One of its tries may have taken effect, so a refusal can no longer promise that nothing changed.
-  bool may_be_stored = false;
+  // Of its latest try that was saved, and of the latest whose epoch ended before it was.
+  dht::Version saved_at = dht::Version::none;
+  dht::Version cut_short_at = dht::Version::none;
   // The tombstone of a removal that has overtaken its listing.
   dht::Batch ended_by;
   // What the catalogue is to say of its latest try.
@@ -61,6 +63,8 @@ struct PublishJob {
   // A rival has done all that it would have, so it sends no listing.
   bool is_superseded = false;
 
+  // One of its tries may have taken effect, so a refusal can no longer promise that nothing changed.
+  bool may_be_stored() const { return std::max(saved_at, cut_short_at) != dht::Version::none; }
   // A rival that went just before it would have left images that it spares, or made `unless_removed` refuse it.
   bool can_stand_in() const;
   // Whether all would be as it is now if this replacement had taken its turn just before the winner.

@@ -33,15 +33,6 @@ Failure not_listed(ImageId id) {
       fmt::format("you have no listing of this image under that name; GET /v1/images/{} shows its names", id.text())};
 }
 
-// Of the removal or replacement that a publish of that name would undo.
-std::optional<Rank> rank_of_ending(const OwnState& own, const std::string& name) {
-  if (own.find(name) != nullptr) {
-    return std::nullopt;
-  }
-  const auto ending = std::ranges::find(own.ended, layout::tag_of(name), &OwnEnding::name);
-  return ending != own.ended.end() ? ending->rank : own.removed_at;
-}
-
 std::optional<Failure> check_sizes(const vision::Features& features, const ListingEdit& edit) {
   const Label label = edit.applied_to({});
   struct Limit {
@@ -86,7 +77,7 @@ Publisher::Publisher(Runtime& runtime, dht::Dht& dht, index::Index& index, Recor
       records_(records),
       key_(seed),
       names_(runtime.clock, dht, records, catalogues, key_),
-      writer_(runtime.clock, dht, names_, key_),
+      writer_(runtime.clock, dht, records, names_, key_),
       turns_(runtime, dht, records, names_, writer_),
       remover_(runtime.clock, dht, records, names_, writer_, key_),
       done_marks_(runtime.clock, dht) {}
@@ -216,7 +207,7 @@ Task<Outcome<Published>> Publisher::save_all(PublishJob* job) {
       co_return Published{.id = job->record.id, .label = job->label(), .replaced = replaced.size()};
     }
     // It goes round again, and takes over the edit that it has missed. If that recurs, a rival is doing the same.
-    job->may_be_stored = true;
+    job->saved_at = *version;
     first_missed_at = first_missed_at.value_or(runtime_.clock.now());
     co_await turns_.back_off(job, *first_missed_at);
     job->ticket = co_await dht_.admission().admit_write(deadline, job->limit.client_share);
@@ -287,7 +278,7 @@ Task<Outcome<dht::Version>> Publisher::save_record(PublishJob* job) {
         job->purpose == Purpose::replace ? turns_.take(job) : writer_.announce(job);
     const Outcome<dht::Version> version = co_await announcing;
     if (!version) {
-      co_return job->may_be_stored ? not_saved("the image's record") : version;
+      co_return job->may_be_stored() ? not_saved("the image's record") : version;
     }
     if (job->is_superseded) {
       co_return version;
@@ -299,17 +290,17 @@ Task<Outcome<dht::Version>> Publisher::save_record(PublishJob* job) {
     if (result.status == Status::busy) {
       co_return not_saved("the image's record");
     }
-    job->may_be_stored |= result.status == Status::epoch_over;
+    job->cut_short_at = result.status == Status::epoch_over ? *version : job->cut_short_at;
     if (!result.refusals.empty()) {
       Objection objection = Objection::parse(result.refusals.front().reason);
       if (objection.kind == Objection::Kind::in_lasting_debt && co_await try_ranges(job)) {
         job->ranges_tried = true;
-      } else if (objection.kind == Objection::Kind::removed && !job->may_be_stored &&
+      } else if (objection.kind == Objection::Kind::removed && !job->may_be_stored() &&
                  co_await turns_.was_ended_by_winner(job)) {
         job->is_superseded = true;
         co_return version;
-      } else if (std::optional<Failure> failure = job->meet(std::move(objection))) {
-        co_return job->may_be_stored ? not_saved("the image's record") : *failure;
+      } else if (std::optional<Failure> failure = co_await writer_.meet(job, std::move(objection))) {
+        co_return job->may_be_stored() ? not_saved("the image's record") : *failure;
       }
     } else if (result.status == Status::saved) {
       co_return version;

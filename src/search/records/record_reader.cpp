@@ -16,7 +16,6 @@ namespace {
 constexpr char kAnswerMark = 1;
 // In its place while the key awaits a hand-in.
 constexpr char kDoubtMark = 2;
-constexpr Duration kHandInPoll = 200ms;
 
 std::string encode_question(const RecordQuery& query) {
   wire::RecordQuestion question;

@@ -12,6 +12,7 @@
 namespace mosaic::search {
 
 inline constexpr dht::ServiceId kRecordService{16};
+inline constexpr Duration kHandInPoll = 200ms;
 
 // Codes that a copy of some picture would have too, each with the squared distance below which it would.
 struct CodeSample {
@@ -55,6 +56,9 @@ class RecordReader {
   using AwaitsHandIn = std::function<bool(dht::Key)>;
 
   RecordReader(Clock& clock, dht::Reads& reads, storage::DiskStore& store, AwaitsHandIn awaits_hand_in);
+
+  // As far as this peer has heard.
+  bool awaits_hand_in(dht::Key key) const { return awaits_hand_in_(key); }
 
   // Nothing means that no holder answered in time, or that another copy of the record has yet to be handed in.
   Task<std::optional<Record>> read(RecordQuery query, Time deadline, dht::ReadProof* proof = nullptr);

@@ -58,13 +58,14 @@ Task<Outcome<Removal>> Remover::remove_named(std::string name, WriteLimit limit)
     if (!namesakes) {
       co_return namesakes.failure();
     }
-    if (namesakes->versions.empty()) {
+    const bool is_whole = !namesakes->may_miss_a_move_since(namesakes->first_claim);
+    if (is_whole && namesakes->versions.empty()) {
       break;
     }
     // Texts move to another image only under a claim, and each claim brings one listing. If that took over a text
     // before the first round of tombstones, the second has ended it. So plain publishes never hold up the removal.
-    claims.push_back(namesakes->claim);
-    if (std::ranges::count(claims, namesakes->claim) > 2) {
+    claims.push_back(is_whole ? namesakes->claim : namesakes->first_claim);
+    if (is_whole && std::ranges::count(claims, namesakes->claim) > 2) {
       break;
     }
     // Images that take turns are removed together, since the texts may move faster than the looks.
@@ -76,10 +77,10 @@ Task<Outcome<Removal>> Remover::remove_named(std::string name, WriteLimit limit)
         }
       }
       // A recovery may have lost the claim, and listings still have earlier ones.
-      const dht::Version first_claim =
-          *std::ranges::find_if(claims, [](auto any) { return any != dht::Version::none; });
-      if (co_await was_emptied_since(first_claim, name, *namesakes, limit.deadline) ||
-          (!namesakes->any_in_catalogue && co_await are_only_intents(name, *namesakes, limit.deadline))) {
+      const auto first_claim = std::ranges::find_if(claims, [](auto any) { return any != dht::Version::none; });
+      if ((first_claim != claims.end() && co_await was_emptied_since(*first_claim, name, *namesakes, limit.deadline)) ||
+          (is_whole && namesakes->in_catalogue.empty() &&
+           co_await are_only_intents(name, *namesakes, limit.deadline))) {
         break;
       }
     }
@@ -109,13 +110,13 @@ Task<bool> Remover::was_emptied_since(dht::Version claim, std::string name, Name
 
 Task<bool> Remover::are_only_intents(std::string name, Namesakes namesakes, Time deadline) {
   // A replacement may have read the texts and not yet stored them. Once its intent is sealed, it must read again.
-  const std::optional<Legacy> legacy = co_await names_.read_legacy(name, std::move(namesakes), {}, {}, deadline);
+  const std::optional<Legacy> legacy = co_await names_.read_legacy(name, namesakes, {}, {}, deadline);
   if (!legacy || !legacy->live.empty()) {
     co_return false;
   }
   // The texts may have moved on to yet another image. That one entered the catalogue before it ended the last.
   const Outcome<Namesakes> afterwards = co_await names_.find(name, deadline);
-  co_return afterwards && !afterwards->any_in_catalogue;
+  co_return afterwards && afterwards->in_catalogue.empty() && !afterwards->may_miss_a_move_since(namesakes.claim);
 }
 
 Task<std::optional<Failure>> Remover::remove_from_all(Namesakes namesakes, std::string name, WriteLimit limit,

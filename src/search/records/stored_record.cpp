@@ -158,9 +158,13 @@ std::vector<layout::Tag> publishers_by_seniority(storage::DiskStore& store, Imag
 
 }  // namespace
 
+std::string StoredListing::entry_name(ImageId id) const {
+  return ended_with_all ? layout::tombstone_name(id, slot.publisher)
+                        : layout::slot_name(layout::kListingKind, id, slot);
+}
+
 void StoredListing::add_to_catalogue(dht::Batch& batch, ImageId id) const {
-  const std::string name =
-      ended_with_all ? layout::tombstone_name(id, slot.publisher) : layout::slot_name(layout::kListingKind, id, slot);
+  const std::string name = entry_name(id);
   search::add_to_catalogue(batch, slot, {id.key, name, version, statement});
 }
 

@@ -48,6 +48,8 @@ struct StoredListing {
   dht::Version emptied_at = dht::Version::none;
   Edits edits;
 
+  // Of the entry that has its `statement`.
+  std::string entry_name(ImageId id) const;
   void add_to_catalogue(dht::Batch& batch, ImageId id) const;
 };
 

@@ -181,5 +181,23 @@ TEST(Writes, AreNotTakenForSavedOnAnEmptyReply) {
   EXPECT_FALSE(network.put(network.peers[0], Key{}, "value", 2s));
 }
 
+TEST(Versions, ComeFromTheNextFirstHolderIfAGuardMeetsDamage) {
+  TestNetwork network(5);
+  RunningPeer& first = *network.holders(Key{}).front()->running;
+  bool is_damaged = false;
+  first.dht.add_write_guard([&](const Entry& entry) {
+    if (!std::exchange(is_damaged, true)) {
+      first.store.lose(Range::around(entry.key, 20));
+    }
+    return std::nullopt;
+  });
+  Batch probe;
+  probe.add({.name = "probe"});
+  const TestPeer& asker = network.stranger_to(Key{});
+  const Time deadline = asker.host.clock().now() + 10s;
+  EXPECT_NE(network.world.run(asker.dht().take_version_unless_refused(probe, deadline)).version, Version::none);
+  EXPECT_TRUE(is_damaged);
+}
+
 }  // namespace
 }  // namespace mosaic::dht::testing

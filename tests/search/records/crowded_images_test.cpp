@@ -11,6 +11,10 @@ constexpr size_t kNamesPerKey = 3;
 
 class CrowdedImages : public testing::Test {
  protected:
+  static PublisherKey key_of(size_t number) {
+    return PublisherKey(PublisherSeed{9, static_cast<uint8_t>(number), static_cast<uint8_t>(number >> 8)});
+  }
+
   // Together they take a dozen answers.
   void crowd(size_t keys = kKeys) {
     NewRecord record = NewRecord::of(image);
@@ -19,9 +23,9 @@ class CrowdedImages : public testing::Test {
       const dht::Version version = *world.run(dht.take_version(id.key, network.in(10s, 0)));
       dht::Batch batch;
       record.add_to(batch, version);
-      const size_t key = number % keys;
-      add_listing(batch, PublisherKey(PublisherSeed{9, static_cast<uint8_t>(key), static_cast<uint8_t>(key >> 8)}),
-                  record, version, {.label = {.name = std::to_string(number), .title = advert, .url = url}});
+      add_listing(batch, key_of(number % keys), record, version,
+                  {.label = {.name = std::to_string(number), .title = advert, .url = url},
+                   .thumbnail = number >= first_with_thumbnail ? std::to_string(number) : ""});
       ASSERT_TRUE(world.run(dht.write(batch, {.deadline = network.in(10s, 0)})).refusals.empty()) << number;
     }
   }
@@ -36,12 +40,18 @@ class CrowdedImages : public testing::Test {
     return *world.run(network.node(kOurs).searcher().search({image, {.exclude_publisher = excluded}}));
   }
 
+  std::string thumbnail(std::optional<std::string> name = std::nullopt) {
+    const Outcome<std::string> found = world.run(network.node(kOurs).thumbnail(id, {}, std::move(name), soon()));
+    return found ? *found : found.failure().message;
+  }
+
   RecordNetwork network;
   simulated::World& world = network.world;
   const vision::Features image = with_keypoints(made_up_image(1));
   const ImageId id = id_of(image);
   const std::string advert = std::string(kMaxTitleBytes, 'a');
   std::string url;
+  size_t first_with_thumbnail = SIZE_MAX;
 };
 
 TEST_F(CrowdedImages, APublisherThatHasFilledItsRoomTakesOneLineOfAnAnswer) {
@@ -177,6 +187,26 @@ TEST_F(CrowdedImages, APageThatBeginsAmongRemovedListingsShowsNone) {
   RecordQuery query = RecordQuery::of(id);
   query.after = bytes_of(layout::Slot{.publisher = layout::tag_of(bytes_of(ours().id()))});
   EXPECT_FALSE(world.run(network.node(kOurs).records().read(query, soon()))->live());
+}
+
+TEST_F(CrowdedImages, EveryThumbnailIsFoundByItsNameAndTheOldestByDefault) {
+  first_with_thumbnail = kKeys + 150;
+  ASSERT_NO_FATAL_FAILURE(crowd());
+  EXPECT_EQ(thumbnail(), std::to_string(first_with_thumbnail));
+  for (size_t number = first_with_thumbnail; number < kKeys * kNamesPerKey; number += 50) {
+    EXPECT_EQ(thumbnail(std::to_string(number)), std::to_string(number));
+  }
+}
+
+TEST_F(CrowdedImages, TheDefaultThumbnailIsTheOldestThatIsNotBlocked) {
+  constexpr size_t kFewKeys = 12;
+  first_with_thumbnail = 0;
+  ASSERT_NO_FATAL_FAILURE(crowd(kFewKeys));
+  network.blocks.publishers[key_of(kFewKeys).id()] = "it lists nothing";
+  for (size_t key = 0; key < kFewKeys; ++key) {
+    EXPECT_EQ(thumbnail(), std::to_string(key));
+    network.blocks.publishers[key_of(key).id()] = "adverts";
+  }
 }
 
 }  // namespace

@@ -78,6 +78,15 @@ class OverlappingWrites : public testing::Test {
     return [this](size_t peer) { return succeeds(at(peer).remove_named(name, soon(peer))); };
   }
 
+  // The second decides whether it counts as acknowledged.
+  static Write in_turn(const Write& first, const Write& second) {
+    return [=](size_t peer) { return write_in_turn(first, second, peer); };
+  }
+  static Task<bool> write_in_turn(Write first, Write second, size_t peer) {
+    co_await first(peer);
+    co_return co_await second(peer);
+  }
+
   Task<bool> after(Duration wait, Write write, size_t peer) {
     co_await Sleep(world.clock(), wait);
     co_return co_await write(peer);
@@ -424,6 +433,49 @@ TEST_F(OverlappingWrites, TheOldestListingKeepsShowingItsThumbnailThroughEditsAn
   EXPECT_EQ(network.read(id, RecordQuery::Extra::thumbnail).thumbnail, image.thumbnail);
   ASSERT_TRUE(network.publish(kNear, image, {.name = name, .title = "new", .rights = "old"}));
   EXPECT_EQ(network.read(id, RecordQuery::Extra::thumbnail).thumbnail, image.thumbnail);
+}
+
+TEST_F(OverlappingWrites, AReplacementByTheEditedOldImageKeepsTheTextsOfTheOneThatItOverlaps) {
+  for_every_overlap([&](const Race& race) {
+    const vision::Features rescan = new_image();
+    const Acknowledged both = race(replacing(rescan, {.name = name, .title = "new"}),
+                                   in_turn(editing({.name = name, .url = "edited"}), replacing(image, {.name = name})));
+    EXPECT_TRUE(both.first && both.second);
+    const std::vector<Label> labels = labels_of({id, id_of(rescan)});
+    ASSERT_EQ(labels.size(), 1);
+    EXPECT_EQ(labels[0].title, "new");
+  });
+}
+
+TEST_F(OverlappingWrites, AReplacementByAnOldImageKeepsItsEditsSinceAFailedOneWasFinished) {
+  size_t outlived = 0;
+  for_every_overlap([&](const Race& race) {
+    race(replacing_once(new_image(), {.name = name, .title = "new"}), editing({.name = name, .url = "edited"}));
+    if (network.read(id).live()) {
+      ++outlived;
+      world.run_for(RecordNetwork::kTidyTime);
+      ASSERT_TRUE(world.run(editing({.name = name, .title = "corrected"})(kNear)));
+      EXPECT_EQ(network.replace(kNear, image, {.name = name})->label.title, "corrected");
+    }
+  });
+  EXPECT_GT(outlived, 0);
+}
+
+TEST_F(OverlappingWrites, AReplacementThatGoesRoundAgainKeepsTheEditsOfItsNewListing) {
+  size_t edited = 0;
+  for_every_overlap([&](const Race& race) {
+    const vision::Features rescan = new_image();
+    const ListingEdit correction{.name = name, .title = "corrected", .withdraws_thumbnail = true};
+    const Write edit_new = [&](size_t peer) { return succeeds(at(peer).amend(id_of(rescan), correction, soon(peer))); };
+    const Acknowledged both = race(replacing(rescan, {.name = name, .title = "first", .withdraws_thumbnail = false}),
+                                   in_turn(editing({.name = name, .url = "edited"}), edit_new));
+    EXPECT_TRUE(both.first);
+    edited += both.second ? 1 : 0;
+    const Label label = labels_of({id_of(rescan)}).at(0);
+    EXPECT_EQ(label.title, both.second ? "corrected" : "first");
+    EXPECT_EQ(label.thumbnail_withdrawn, both.second);
+  });
+  EXPECT_GT(edited, 0);
 }
 
 }  // namespace

@@ -153,5 +153,23 @@ TEST_F(Preconditions, NoEditOrRemovalDuringSuchAPublishIsUndone) {
       begin, [&] { EXPECT_TRUE(network.remove(0, id, "a")); }, [&](bool) { EXPECT_TRUE(own().listings.empty()); }, 2s);
 }
 
+TEST_F(Preconditions, ARepeatedRemovalOfAVersionEndsNoNewPublish) {
+  world.fabric().set_links([far = world.host(kOurs).address()](Address from, Address /*to*/) {
+    return simulated::Link{.delay = from == far ? 200ms : 1ms};
+  });
+  for (Duration wait{}; wait < 1s; wait += 50ms) {
+    list_new_image();
+    ASSERT_TRUE(supersede());
+    std::optional<Outcome<ImageId>> published;
+    TaskScope scope;
+    scope.spawn(RecordNetwork::keep_result(ours().publish(image, {.name = "a"}, soon()), &published));
+    world.run_for(wait);
+    world.run(network.node(0).publisher().supersede(id, "a", listed, network.in(10s, 0)));
+    ASSERT_TRUE(world.run_until([&] { return published.has_value(); }));
+    EXPECT_TRUE(*published);
+    EXPECT_TRUE(network.read(id).live()) << wait / 1ms;
+  }
+}
+
 }  // namespace
 }  // namespace mosaic::search

@@ -35,7 +35,8 @@ RecordNetwork::RecordNetwork(uint64_t seed, size_t more_holders, index::IndexOpt
 
 void RecordNetwork::start(size_t peer, size_t founding_peers) {
   nodes_.at(peer) = std::make_unique<Node>(world.host(peer).runtime(),
-                                           NodeOptions{.address = world.host(peer).address(),
+                                           NodeOptions{.blocks = &blocks,
+                                                       .address = world.host(peer).address(),
                                                        .publisher_seed = peer == kTheirs ? kTheirKey : kOurKey,
                                                        .dht = {.machine = std::to_string(peer),
                                                                .contacts = {world.host(0).address()},

@@ -36,6 +36,12 @@ class RecordNetwork {
   void crash(size_t peer);
   void start(size_t peer, size_t founding_peers = 0);
 
+  // Begins a request that goes on while the test does other things.
+  template <typename T>
+  static Task<> keep_result(Task<T> request, std::optional<T>* result) {
+    *result = co_await request;
+  }
+
   Outcome<ImageId> publish(size_t peer, vision::Features image, ListingEdit edit = {}, Duration limit = 10s);
   Outcome<Published> replace(size_t peer, vision::Features image, ListingEdit edit);
   Outcome<Removal> remove(size_t peer, ImageId id, std::optional<std::string> name = {}, Duration limit = 10s);
@@ -53,6 +59,8 @@ class RecordNetwork {
   uint64_t images_stored();
 
   simulated::World world;
+  // Every peer heeds them.
+  Blocks blocks;
 
  private:
   index::IndexOptions index_options_;

@@ -508,5 +508,57 @@ TEST_P(AfterRecovery, TheCatalogueIsNotRepairedAgainAfterARestart) {
 INSTANTIATE_TEST_SUITE_P(Seeds, AfterSmallRecovery, testing::Values(1, 2, 3));
 INSTANTIATE_TEST_SUITE_P(Seeds, AfterRecovery, testing::Values(1, 2, 3));
 
+TEST_P(AfterRecovery, ALostListingKeepsItsTextsAndWithdrawalWhenItIsPublishedAgainOrReplaced) {
+  doomed = range_apart_from_postings();
+  const std::vector<uint32_t> numbers = publish(true, false, 4);
+  for (const uint32_t number : numbers) {
+    ASSERT_TRUE(network.publish(kOurs, made_up_image(number), {.name = name_of(number), .withdraws_thumbnail = true}));
+  }
+  lose_doomed_range();
+  world.run_for(kRepairTime);
+  ASSERT_TRUE(network.publish(asked, made_up_image(numbers[0]), {.name = name_of(numbers[0])}));
+  ASSERT_TRUE(network.replace(asked, made_up_image(numbers[1]), {.name = name_of(numbers[1])}));
+  ASSERT_TRUE(network.replace(asked, made_up_image(~numbers[2]), {.name = name_of(numbers[2])}));
+  ASSERT_TRUE(network.remove(asked, id_of(made_up_image(numbers[3]))));
+  ASSERT_TRUE(network.publish(asked, made_up_image(numbers[3]), {.name = name_of(numbers[3])}));
+  const std::vector<CatalogueItem> items = network.list(asked);
+  EXPECT_EQ(items.size(), numbers.size());
+  for (const CatalogueItem& item : items) {
+    const bool was_removed = item.label.name == name_of(numbers[3]);
+    EXPECT_EQ(item.label.title, was_removed ? "" : "old") << item.label.name;
+    EXPECT_NE(item.label.thumbnail_withdrawn, was_removed) << item.label.name;
+  }
+}
+
+TEST_P(AfterRecovery, AWriteBeforeTheRepairKeepsWhatOnlyTheCatalogueKnows) {
+  doomed = range_apart_from_postings();
+  const std::vector<uint32_t> numbers = publish(true, false, 4);
+  set_back([&] {
+    for (const uint32_t number : numbers) {
+      EXPECT_TRUE(network.publish(kOurs, made_up_image(number), {.name = name_of(number), .title = "corrected"}));
+    }
+    EXPECT_TRUE(network.remove(kOurs, id_of(made_up_image(numbers[3]))));
+  });
+  const auto edit = [&](size_t place) { return ListingEdit{.name = name_of(numbers.at(place)), .rights = "CC0"}; };
+  Publisher& publisher = node().publisher();
+  std::optional<Outcome<ImageId>> published;
+  std::optional<Outcome<Published>> changed;
+  TaskScope writes;
+  for (const size_t place : {0, 3}) {
+    writes.spawn(
+        RecordNetwork::keep_result(publisher.publish(made_up_image(numbers[place]), edit(place), soon()), &published));
+  }
+  writes.spawn(
+      RecordNetwork::keep_result(publisher.amend(id_of(made_up_image(numbers[1])), edit(1), soon()), &changed));
+  writes.spawn(RecordNetwork::keep_result(publisher.replace(made_up_image(~numbers[2]), edit(2), soon()), &changed));
+  world.run_for(kRepairTime);
+  const std::vector<CatalogueItem> items = network.list(asked);
+  EXPECT_EQ(items.size(), numbers.size());
+  for (const CatalogueItem& item : items) {
+    EXPECT_EQ(item.label.rights, "CC0") << item.label.name;
+    EXPECT_EQ(item.label.title, item.label.name == name_of(numbers[3]) ? "" : "corrected") << item.label.name;
+  }
+}
+
 }  // namespace
 }  // namespace mosaic::search

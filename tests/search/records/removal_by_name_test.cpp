@@ -163,5 +163,44 @@ TEST_F(RemovalByName, LeavesNothingForTheNextAndSparesALaterPublish) {
   EXPECT_TRUE(network.read(id).live());
 }
 
+TEST_F(RemovalByName, MissesNoListingThatMovesBetweenThePagesOfALongPast) {
+  const auto slot = layout::Slot::of(network.node(kOurs).publisher().id(), "a");
+  dht::Batch past;
+  for (int i = 0; i < 7000; ++i) {
+    const ImageId id{dht::Key{world.random()()}, world.random()()};
+    const dht::Version version = dht::just_after(dht::Version::none);
+    layout::add_intent(past, id, slot, version);
+    past.add({layout::catalogue_key(id, slot), layout::catalogue_name(layout::kCatalogueKind, id, slot), version, {}});
+  }
+  world.run(network.node(kRemover).dht().write(past, {.deadline = network.in(10s, kRemover)}));
+  std::map<std::string, vision::Features> by_place;
+  for (uint32_t number = 0; number < 30; ++number) {
+    const vision::Features image = made_up_image(number, 2);
+    by_place[layout::catalogue_name(layout::kCatalogueKind, id_of(image), slot)] = image;
+  }
+  const std::array ends = {by_place.begin()->second, by_place.rbegin()->second};
+  constexpr Duration kRoundTrip = 600ms;
+  world.fabric().set_links([=, far = world.host(kOurs).address()](Address from, Address /*to*/) {
+    return simulated::Link{.delay = from == far ? kRoundTrip : 1ms};
+  });
+  for (size_t turn : {0, 1}) {
+    ASSERT_TRUE(network.replace(kRemover, ends.at(turn), {.name = "a", .title = "to be removed"}));
+    std::optional<Outcome<Removal>> removal;
+    TaskScope scope;
+    Publisher& far = network.node(kOurs).publisher();
+    scope.spawn(RecordNetwork::keep_result(far.remove_named("a", network.in(30s, kOurs)), &removal));
+    for (int moves = 0; moves < 8; ++moves) {
+      const Time next = world.now() + kRoundTrip;
+      ASSERT_TRUE(network.replace(kRemover, ends.at(++turn % 2), {.name = "a"}));
+      world.run_for(next - world.now());
+    }
+    ASSERT_TRUE(world.run_until([&] { return removal.has_value(); }));
+    EXPECT_TRUE(*removal);
+    for (const CatalogueItem& item : network.list(kRemover)) {
+      EXPECT_EQ(item.label.title, "");
+    }
+  }
+}
+
 }  // namespace
 }  // namespace mosaic::search

@@ -520,6 +520,18 @@ TEST_F(StalledRejoin, RefusesToLeaveUntilADamagedFileIsDeleted) {
   EXPECT_EQ(leave(), std::nullopt);
 }
 
+TEST_F(StalledRejoin, HoldsBackAPublishThatMayHaveToKeepItsTexts) {
+  const auto publish = [&](const Image& image) {
+    const Time deadline = asked->host.clock().now() + 10s;
+    return simulation.world.run(asked->node->publisher().publish(image.picture.features, {}, deadline));
+  };
+  EXPECT_FALSE(publish(*held));
+  EXPECT_TRUE(publish(*not_held));
+  simulation.censor.allow_all();
+  simulation.require_settling();
+  EXPECT_TRUE(publish(*held));
+}
+
 TEST_F(StalledRejoin, OfAClientIsAnnouncedByOthersUntilItDies) {
   cluster.kill_for_good(*loner);
   loner->node.emplace(loner->host.runtime(),

@@ -1,0 +1,15 @@
+# After backing out of a replacement, the old listing lost its thumbnail
+
+**Found by** the tester of the record, a model. A first holder could receive but not send for about 8 s. Once its line was mended, 4 to 10 of 12 renewed listings had no thumbnail.
+
+**Cause.** That holder alone had the tombstone, and its finisher emptied the thumbnail. The renewal raised only the listing, so the empty thumbnail won when the holders evened out.
+
+**Fix.** The finisher saves the tombstones at every holder before it empties anything or stores a fence. It then reads the record again.
+
+**Rejected on paper.** Sending the thumbnail with the renewal, which full stores would refuse.
+
+**What remains,** by reading. If the deposed holder alone has a `busy` write that changes the thumbnail, a renewal still ends without one.
+
+**Cost.** One more small write for each clean-up, in the background.
+
+**Test.** `StaleHolder.CleansUpNothingAfterATombstoneThatOnlyItHas` failed before.

@@ -1,0 +1,177 @@
+// A record's first holder is cut off in some way, and goes on judging writes by its own copy.
+#include "dht/context.h"
+#include "dht/routing_methods.h"
+#include "tests/search/records/record_network.h"
+#include "transport/cipher.h"
+#include "transport/frame.h"
+
+namespace mosaic::search {
+namespace {
+
+constexpr size_t kOurs = RecordNetwork::kOurs;
+
+class StaleHolder : public testing::Test {
+ protected:
+  using Filter = std::function<bool(Address from, Address to)>;
+
+  Address address_of(size_t peer) { return world.host(peer).address(); }
+  void drop(const Filter& is_lost) {
+    world.fabric().set_filter([=](Address from, Address to, std::string_view) { return !is_lost(from, to); });
+  }
+  void cut_off() {
+    drop([cut = address_of(first)](Address from, Address to) { return (from == cut) != (to == cut); });
+  }
+  void mend() {
+    drop([](Address, Address) { return false; });
+  }
+
+  // Returns the write's outcome, once another client has edited what it stored.
+  Outcome<ImageId> publish_unheard(const ListingEdit& edit, const ListingEdit& meanwhile) {
+    drop([&](Address from, Address to) {
+      return from == address_of(first) && to == address_of(kOurs) && stored_label().title != "old";
+    });
+    std::optional<Outcome<ImageId>> published;
+    TaskScope scope;
+    Publisher& ours = network.node(kOurs).publisher();
+    scope.spawn(RecordNetwork::keep_result(ours.publish(image, edit, network.in(10s, kOurs)), &published));
+    EXPECT_TRUE(world.run_until([&] { return stored_label().title == edit.title; }));
+    world.host(kOurs).clock().pause();
+    EXPECT_TRUE(world.run(network.node(first).publisher().amend(id, meanwhile, network.in(10s, first))));
+    world.host(kOurs).clock().resume();
+    EXPECT_TRUE(world.run_until([&] { return published.has_value(); }));
+    return published.value();
+  }
+  Label stored_label() { return *layout::parse_label(network.stored_at(first, id).listings.at(0).encoded_label); }
+
+  transport::Cipher cipher{transport::NetworkSecret{}};
+  RecordNetwork network{1, 6};
+  simulated::World& world = network.world;
+  const vision::Features image = with_keypoints(made_up_image(1));
+  const ImageId id = id_of(image);
+  const size_t first = network.holders_of(id).front();
+};
+
+TEST_F(StaleHolder, RefusesNoPublishForGood) {
+  const std::string title(kMaxTitleBytes, 't');
+  size_t names = 0;
+  while (network.publish(first, image, {.name = std::to_string(names), .title = title})) {
+    ASSERT_LT(++names, 100);
+  }
+  EXPECT_EQ(network.publish(first, image, {.name = "new", .title = title}).failure().kind, Failure::Kind::too_large);
+  cut_off();
+  ASSERT_TRUE(network.remove(kOurs, id));
+  EXPECT_EQ(network.publish(first, image, {.name = "new", .title = title}).failure().kind, Failure::Kind::busy);
+}
+
+TEST_F(StaleHolder, EndsNoOldImageThatItLacksWhenItBacksOutOfAReplacement) {
+  const std::vector<size_t> team = network.holders_of(id);
+  uint32_t number = 2;
+  for (;; ++number) {
+    const std::vector<size_t> holders = network.holders_of(id_of(made_up_image(number)));
+    if (std::ranges::find_first_of(holders, team) == holders.end()) {
+      break;
+    }
+  }
+  const vision::Features rescan = made_up_image(number);
+  const ImageId rescanned = id_of(rescan);
+  cut_off();
+  ASSERT_TRUE(network.publish(kOurs, image, {.name = "a"}));
+  {
+    std::optional<Outcome<Published>> replaced;
+    TaskScope scope;
+    Publisher& ours = network.node(kOurs).publisher();
+    scope.spawn(RecordNetwork::keep_result(ours.replace(rescan, {.name = "a"}, network.in(10s, kOurs)), &replaced));
+    const size_t holder = network.holders_of(rescanned).front();
+    ASSERT_TRUE(world.run_until([&] { return network.stored_at(holder, rescanned).has_live_listing(); }));
+  }
+  world.run_for(1s);
+  // At first it can only read and write, and so hears nothing of its successor.
+  static constexpr std::array kMethods = {dht::method::kWrite, dht::kReadMethod, dht::kTellTimeMethod};
+  world.fabric().set_filter([this](Address from, Address to, std::string_view datagram) {
+    const auto frame = ByteReader(cipher.open(datagram).value().text).read<transport::Frame>();
+    const bool is_its_request =
+        from == address_of(first) && std::ranges::count(kMethods, frame.method, &transport::Method::id) > 0;
+    return frame.kind != transport::FrameKind::request || is_its_request ||
+           (from != address_of(first) && to != address_of(first));
+  });
+  std::optional<Outcome<Removal>> removal;
+  TaskScope scope;
+  Publisher& waking = network.node(first).publisher();
+  scope.spawn(RecordNetwork::keep_result(waking.remove(rescanned, {}, network.in(10s, first)), &removal));
+  world.run_for(1s);
+  mend();
+  ASSERT_TRUE(world.run_until([&] { return removal.has_value(); }));
+  EXPECT_TRUE(*removal);
+  EXPECT_TRUE(network.read(id).live());
+}
+
+TEST_F(StaleHolder, CleansUpNothingAfterATombstoneThatOnlyItHas) {
+  ASSERT_TRUE(network.publish(kOurs, image, {.name = "a"}));
+  ASSERT_TRUE(network.publish(kOurs, {.descriptors = image.descriptors}, {.name = "copy"}));
+  world.run_for(RecordNetwork::kTidyTime);
+  uint32_t number = 2;
+  while (std::ranges::count(network.holders_of(id_of(made_up_image(number))), first) > 0) {
+    ++number;
+  }
+  const auto has_tombstone = [&] {
+    return !std::ranges::all_of(network.stored_at(first, id).listings, &StoredListing::live);
+  };
+  {
+    std::optional<Outcome<Published>> replaced;
+    TaskScope scope;
+    scope.spawn(RecordNetwork::keep_result(
+        network.node(kOurs).publisher().replace(made_up_image(number), {.name = "a"}, network.in(10s, kOurs)),
+        &replaced));
+    drop([&](Address from, Address /*to*/) { return from == address_of(first) && has_tombstone(); });
+    ASSERT_TRUE(world.run_until(has_tombstone));
+  }
+  cut_off();
+  world.run_for(5s);
+  ASSERT_TRUE(network.remove(kOurs, id_of(made_up_image(number))));
+  mend();
+  world.run_for(3 * RecordNetwork::kTidyTime);
+  for (const size_t holder : network.holders_of(id)) {
+    const StoredRecord record = network.stored_at(holder, id);
+    const auto slot = layout::Slot::of(network.node(kOurs).publisher().id(), "a");
+    const auto listing = std::ranges::find(record.listings, slot, &StoredListing::slot);
+    EXPECT_EQ(record.read_thumbnail(network.node(holder).store(), *listing), image.thumbnail);
+  }
+}
+
+TEST_F(StaleHolder, RefusesNoWriteThatItHasStoredWhenThatComesAgain) {
+  ASSERT_TRUE(network.publish(kOurs, image, {.name = "a", .title = "old"}));
+  const std::set seen{network.stored_at(first, id).listings.at(0).rank};
+  EXPECT_TRUE(
+      publish_unheard({.name = "a", .title = "new", .url = "first", .seen = seen}, {.name = "a", .url = "second"}));
+  EXPECT_EQ(stored_label(), (Label{.name = "a", .title = "new", .url = "second"}));
+}
+
+TEST_F(StaleHolder, TakesNoWriteTwice) {
+  ASSERT_TRUE(network.publish(kOurs, image, {.name = "a", .title = "old"}));
+  EXPECT_TRUE(publish_unheard({.name = "a", .title = "first"}, {.name = "a", .title = "second"}));
+  EXPECT_EQ(stored_label().title, "second");
+}
+
+TEST_F(StaleHolder, DiesWithAWriteThatIsThenNotMadeAgainOverALaterEdit) {
+  ASSERT_TRUE(network.publish(kOurs, image, {.name = "a", .title = "old"}));
+  const std::vector<size_t> holders = network.holders_of(id);
+  const dht::Version old = network.stored_at(first, id).listings.at(0).version;
+  std::optional<Outcome<ImageId>> published;
+  TaskScope scope;
+  scope.spawn(RecordNetwork::keep_result(
+      network.node(kOurs).publisher().publish(image, {.name = "a", .title = "first"}, network.in(30s, kOurs)),
+      &published));
+  ASSERT_TRUE(world.run_until([&] {
+    return std::ranges::all_of(
+        holders, [&](size_t holder) { return network.stored_at(holder, id).listings.at(0).version > old; });
+  }));
+  world.host(kOurs).clock().pause();
+  network.crash(first);
+  ASSERT_TRUE(network.publish(holders.back(), image, {.name = "a", .title = "second"}));
+  world.host(kOurs).clock().resume();
+  ASSERT_TRUE(world.run_until([&] { return published.has_value(); }));
+  EXPECT_EQ(network.read(id).listings.at(0).label.title, "second");
+}
+
+}  // namespace
+}  // namespace mosaic::search
