@@ -46,21 +46,6 @@ struct Node::Parts {
     sweeping.spawn(sweep_leftovers(&runtime.clock, &dht, &store, &index));
   }
 
-  // A holder that is left to choose may choose a blocked publisher's, which it has yet to erase.
-  std::vector<std::optional<PublisherId>> other_sources_of_thumbnail(const Record& record) const {
-    constexpr size_t kMostTried = 8;
-    if (blocks == nullptr || blocks->publishers.empty()) {
-      return {std::nullopt};
-    }
-    std::vector<std::optional<PublisherId>> sources;
-    for (const Listing& listing : record.listings) {
-      if (sources.size() < kMostTried && std::ranges::count(sources, listing.publisher) == 0) {
-        sources.emplace_back(listing.publisher);
-      }
-    }
-    return sources;
-  }
-
   const Blocks* blocks;
   transport::Rpc rpc;
   storage::DiskStore store;
@@ -109,13 +94,9 @@ Task<Outcome<std::string>> Node::thumbnail(ImageId id, std::optional<PublisherId
   query.publisher = publisher.value_or(parts_->publisher.id());
   query.name = std::move(name);
   Outcome<Record> record = co_await get_live(query, deadline);
-  std::vector<std::optional<PublisherId>> others;
-  if (record && !publisher) {
-    others = parts_->other_sources_of_thumbnail(*record);
-  }
-  for (size_t i = 0; i < others.size() && record && record->thumbnail.empty(); ++i) {
-    query.publisher = others[i];
-    record = co_await get_live(query, deadline);
+  if (record && record->thumbnail.empty() && !publisher) {
+    query.publisher.reset();
+    record = co_await get_with_any_thumbnail(std::move(query), deadline);
   }
   if (!record) {
     co_return record.failure();
@@ -124,6 +105,31 @@ Task<Outcome<std::string>> Node::thumbnail(ImageId id, std::optional<PublisherId
     co_return Failure{Failure::Kind::not_found, "no such listing of this image has a thumbnail"};
   }
   co_return std::move(record->thumbnail);
+}
+
+// A holder that is left to choose may choose a blocked publisher's, which it has yet to erase.
+Task<Outcome<Record>> Node::get_with_any_thumbnail(RecordQuery query, Time deadline) {
+  Outcome<Record> record = co_await get_live(query, deadline);
+  const Blocks* blocks = parts_->blocks;
+  if (blocks == nullptr || blocks->publishers.empty()) {
+    co_return record;
+  }
+  while (record && record->thumbnail_publisher && blocks->publishers.contains(*record->thumbnail_publisher)) {
+    query.passed_over.push_back(*record->thumbnail_publisher);
+    record = co_await get_live(query, deadline);
+  }
+  if (!record || record->thumbnail.empty() || record->thumbnail_publisher) {
+    co_return record;
+  }
+  // A holder of 0.5.0 does not say whose it is, so it is asked for each publisher's.
+  std::set<PublisherId> publishers;
+  std::ranges::transform(record->listings, std::inserter(publishers, publishers.end()), &Listing::publisher);
+  record->thumbnail.clear();
+  for (auto next = publishers.begin(); next != publishers.end() && record && record->thumbnail.empty(); ++next) {
+    query.publisher = *next;
+    record = co_await get_live(query, deadline);
+  }
+  co_return record;
 }
 
 Task<Outcome<Record>> Node::get_live(RecordQuery query, Time deadline) {

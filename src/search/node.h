@@ -81,6 +81,9 @@ class Node {
 
  private:
   struct Parts;
+
+  Task<Outcome<Record>> get_with_any_thumbnail(RecordQuery query, Time deadline);
+
   std::unique_ptr<Parts> parts_;
 };
 

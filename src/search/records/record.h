@@ -225,6 +225,8 @@ struct Record {
   Body body;
   index::Filing filing;
   std::string thumbnail;
+  // Nothing if its holder does not say.
+  std::optional<PublisherId> thumbnail_publisher;
   OwnState own;
   // With `own`: the live listings of all publishers, up to kMaxCountedListingBytes.
   size_t counted_listings = 0;

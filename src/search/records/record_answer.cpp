@@ -112,19 +112,10 @@ void describe_own(storage::DiskStore& store, const StoredRecord& record, const S
   }
 }
 
-std::string find_thumbnail(storage::DiskStore& store, const StoredRecord& record,
-                           const wire::RecordQuestion& question) {
-  std::vector<StoredListing> listings = record.listings;
-  std::ranges::stable_sort(listings, [&](const auto& one, const auto& other) { return is_senior(record, one, other); });
-  for (const StoredListing& listing : listings) {
-    if (listing.live && (!question.has_publisher() || is_own(listing, question)) &&
-        (!question.has_name() || is_named(listing, question))) {
-      if (std::string thumbnail = record.read_thumbnail(store, listing); !thumbnail.empty()) {
-        return thumbnail;
-      }
-    }
-  }
-  return {};
+bool may_give_thumbnail(layout::Slot slot, const wire::RecordQuestion& question) {
+  return (!question.has_publisher() || slot.publisher == layout::Tag{question.publisher()}) &&
+         (!question.has_name() || slot.name == layout::Tag{question.name()}) &&
+         std::ranges::count(question.passed_over(), static_cast<uint64_t>(slot.publisher)) == 0;
 }
 
 bool leaves_out_a_publisher(const StoredRecord& record, const Shown& shown) {
@@ -189,7 +180,10 @@ void describe_live(storage::DiskStore& store, const StoredRecord& record, const 
       answer.set_body(body ? std::move(body->value) : "");
     }
   } else if (question.thumbnail()) {
-    answer.set_thumbnail(find_thumbnail(store, record, question));
+    FoundThumbnail found =
+        record.find_thumbnail(store, [&](layout::Slot slot) { return may_give_thumbnail(slot, question); });
+    answer.set_thumbnail(std::move(found.bytes));
+    answer.set_thumbnail_publisher(std::move(found.publisher));
   }
 }
 

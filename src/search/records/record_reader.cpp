@@ -32,6 +32,9 @@ std::string encode_question(const RecordQuery& query) {
   if (query.name) {
     question.set_name(static_cast<uint64_t>(layout::tag_of(*query.name)));
   }
+  for (const PublisherId& publisher : query.passed_over) {
+    question.add_passed_over(static_cast<uint64_t>(layout::tag_of(bytes_of(publisher))));
+  }
   if (query.after) {
     question.set_after(*query.after);
     question.set_one_of_each(query.one_of_each);
@@ -156,6 +159,9 @@ std::optional<Record> RecordReader::parse(std::optional<std::string_view> bytes)
     return std::nullopt;
   }
   record.own = std::move(*own);
+  if (!answer.thumbnail_publisher().empty()) {
+    record.thumbnail_publisher = ByteReader(answer.thumbnail_publisher()).read<PublisherId>();
+  }
   if (answer.has_body()) {
     std::optional<Body> body = layout::parse_body(answer.body(), *summary);
     if (!body) {

@@ -39,6 +39,8 @@ struct RecordQuery {
   bool one_of_each = false;
   // The body comes only if it has a quarter of these.
   CodeSample sample{};
+  // Their thumbnails are not wanted.
+  std::vector<PublisherId> passed_over{};
 
   static RecordQuery of(ImageId id, Extra extra = Extra::none) {
     return {.key = id.key, .tail = id.tail, .extra = extra};

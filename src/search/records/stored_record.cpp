@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 #include <limits>
+#include <map>
 #include <ranges>
 
 #include "search/records/catalogue_entry.h"
@@ -142,7 +143,7 @@ void for_each_slot(storage::DiskStore& store, ImageId id,
 }
 
 // Tags would not do, since a newcomer could try keys until it has the lowest.
-std::vector<layout::Tag> publishers_by_seniority(storage::DiskStore& store, ImageId id) {
+std::vector<std::pair<dht::Version, layout::Tag>> publishers_by_seniority(storage::DiskStore& store, ImageId id) {
   std::vector<std::pair<dht::Version, layout::Tag>> oldest;
   for_each_slot(store, id, [&](layout::Slot slot, dht::Version version) {
     if (oldest.empty() || oldest.back().second != slot.publisher) {
@@ -152,8 +153,18 @@ std::vector<layout::Tag> publishers_by_seniority(storage::DiskStore& store, Imag
     oldest.back().first = std::min(oldest.back().first, version);
   });
   std::ranges::sort(oldest);
-  const auto publishers = oldest | std::views::values;
-  return {publishers.begin(), publishers.end()};
+  return oldest;
+}
+
+void keep_oldest(storage::DiskStore& store, const StoredRecord& record,
+                 const std::function<bool(layout::Slot)>& is_wanted, FoundThumbnail& oldest) {
+  for (const StoredListing& listing : record.listings) {
+    if (listing.live && listing.origin < oldest.origin && is_wanted(listing.slot)) {
+      if (std::string bytes = record.read_thumbnail(store, listing); !bytes.empty()) {
+        oldest = {std::move(bytes), listing.publisher, listing.origin};
+      }
+    }
+  }
 }
 
 }  // namespace
@@ -188,8 +199,9 @@ StoredRecord StoredRecord::read_for(storage::DiskStore& store, ImageId id, const
   for (const layout::Tag publisher : publishers) {
     add_listings(store, record, layout::tombstone_name(id, publisher), {}, kUnlimited);
   }
-  std::vector<layout::Tag> others = publishers_by_seniority(store, id);
-  std::erase_if(others, [&](layout::Tag publisher) { return publishers.contains(publisher); });
+  std::vector<layout::Tag> others;
+  std::ranges::copy_if(publishers_by_seniority(store, id) | std::views::values, std::back_inserter(others),
+                       [&](layout::Tag publisher) { return !publishers.contains(publisher); });
   add_one_of_each(store, record, others);
   return record;
 }
@@ -281,6 +293,33 @@ std::string StoredRecord::read_thumbnail(storage::DiskStore& store, const Stored
                                : layout::slot_name(layout::kThumbnailKind, id, listing.slot));
   // A torn write can leave a listing beside the thumbnail that it withdrew.
   return stored && (shared || layout::tag_of(stored->value) == listing.thumbnail) ? std::move(stored->value) : "";
+}
+
+FoundThumbnail StoredRecord::find_thumbnail(storage::DiskStore& store,
+                                            const std::function<bool(layout::Slot)>& is_wanted) const {
+  FoundThumbnail oldest;
+  if (!is_sample) {
+    keep_oldest(store, *this, is_wanted, oldest);
+    return oldest;
+  }
+  std::map<layout::Tag, std::vector<layout::Slot>> wanted;
+  for_each_slot(store, id, [&](layout::Slot slot, dht::Version) {
+    if (is_wanted(slot)) {
+      wanted[slot.publisher].push_back(slot);
+    }
+  });
+  const auto has_bytes = [&](layout::Slot slot) {
+    const auto stored = store.get(id.key, layout::slot_name(layout::kThumbnailKind, id, slot));
+    return stored && !stored->value.empty();
+  };
+  for (const auto& [since, publisher] : publishers_by_seniority(store, id)) {
+    if (since < oldest.origin && std::ranges::any_of(wanted[publisher], has_bytes)) {
+      StoredRecord part = read_without_listings(store, id);
+      add_listings(store, part, layout::tombstone_name(id, publisher), {}, kUnlimited);
+      keep_oldest(store, part, is_wanted, oldest);
+    }
+  }
+  return oldest;
 }
 
 bool StoredRecord::shows_shared_thumbnail(storage::DiskStore& store, const StoredListing& listing) const {

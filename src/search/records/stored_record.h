@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <optional>
 #include <set>
 #include <string>
@@ -64,6 +65,14 @@ struct StoredBody {
   dht::Version version_of_postings(dht::Era era) const { return std::max(version, dht::dawn_of(era)); }
 };
 
+struct FoundThumbnail {
+  // Empty if there is none.
+  std::string bytes;
+  // Of its listing.
+  std::string publisher;
+  dht::Version origin = dht::Version::final;
+};
+
 // Damaged entries look missing, so make sure afterwards that this peer still serves the key.
 struct StoredRecord {
   ImageId id;
@@ -106,6 +115,8 @@ struct StoredRecord {
   Body read_any_body(storage::DiskStore& store) const;
   // The one that this live listing's publisher sent. Empty if there is none.
   std::string read_thumbnail(storage::DiskStore& store, const StoredListing& listing) const;
+  // That of the oldest wanted listing which has one, also among those that a sample leaves out.
+  FoundThumbnail find_thumbnail(storage::DiskStore& store, const std::function<bool(layout::Slot)>& is_wanted) const;
   // Only if the shared thumbnail is known to come from this listing's publisher.
   bool shows_shared_thumbnail(storage::DiskStore& store, const StoredListing& listing) const;
   // It is stored, and no listing shows it.
