@@ -6,6 +6,10 @@
 
 **Fix.** In a rebuilt range, a write to a listing without a version of this era reads its catalogue entry, and starts from that if it is ahead of the record. A replacement has read the name's entries anyway, and does the same with those.
 
-**Cost.** In a range that was ever rebuilt, one confirmed read for each new listing. Nothing elsewhere.
+A restore into a new network leaves such entries too, and no era shows it. Reading the entry for every new listing would add a confirmed read to most publishes. So the intent asks instead: a second one, of version 1, is refused if the entry has no record. Holders of 0.5.0 let it lose to the first.
 
-**Test.** `AfterRecovery.ALostListingKeepsItsTextsAndWithdrawalWhenItIsPublishedAgainOrReplaced` failed before.
+**What remains.** A listing without a name has no intent. Published in a new network that was given only its texts, it still loses them.
+
+**Cost.** In a range that was ever rebuilt, one confirmed read for each new listing. Elsewhere, one more empty entry in the intent's message.
+
+**Test.** `AfterRecovery.ALostListingKeepsItsTextsAndWithdrawalWhenItIsPublishedAgainOrReplaced` and `LostTexts.AreKeptWhenTheImageIsPublishedInTheNewNetwork` failed before.

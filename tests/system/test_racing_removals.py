@@ -3,6 +3,7 @@
 import itertools
 import subprocess
 import time
+from functools import partial
 
 import pytest
 
@@ -222,3 +223,14 @@ def test_a_publish_that_two_removals_overtake_is_not_forbidden(site, unless_remo
         return answers[0].status
 
     assert set(each(race, range(16), 4)) <= {200, 503}
+
+
+@open_bug("racing-removals-both-count", sometimes=True)
+def test_only_one_of_two_racing_removals_counts_the_listing(site):
+    peer, *_ = site.found(3)
+    counts = []
+    for n in range(10):
+        removal = partial(peer.remove, peer.save(descriptors(n, 8), name="a"))
+        answers = each(lambda remove: remove(), [removal, removal])
+        counts.append(sum(answer.body["removed"] for answer in answers if answer.status == 200))
+    assert max(counts) <= 1, counts

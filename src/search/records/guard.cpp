@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "search/records/catalogue_entry.h"
 #include "search/records/records.pb.h"
 #include "search/records/statement.h"
 #include "search/records/stored_record.h"
@@ -248,11 +249,25 @@ std::optional<Objection> object_to_overtaken(storage::DiskStore& store, const dh
     const layout::ParsedName name = *layout::parse_name(entry);
     later = store.get(entry.key, layout::tombstone_name(name.id, *name.publisher));
   }
-  const auto statement = later && later->version > entry.version ? parse_statement(later->value) : std::nullopt;
-  if (statement && Stamp{statement->stamp()} < rank.stamp) {
-    return Objection{.kind = Objection::Kind::stamp_too_high, .stamp = Stamp{statement->stamp()}};
+  Stamp lowest = rank.stamp;
+  const auto note = [&](dht::Version version, std::string_view value) {
+    if (const auto statement = version > entry.version ? parse_statement(value) : std::nullopt) {
+      lowest = std::min(lowest, Stamp{statement->stamp()});
+    }
+  };
+  if (later) {
+    note(later->version, later->value);
   }
-  return std::nullopt;
+  if (!layout::parse_name(entry)->name) {
+    store.scan_prefix(entry.key, entry.name, [&](const dht::Entry& named) {
+      if (named.version > entry.version && is_tombstone(named)) {
+        note(named.version, named.value);
+      }
+      return true;
+    });
+  }
+  return lowest < rank.stamp ? std::optional(Objection{.kind = Objection::Kind::stamp_too_high, .stamp = lowest})
+                             : std::nullopt;
 }
 
 // A carried tombstone cannot be signed lower. So it waits until every holder and the catalogue have the listing that
@@ -315,6 +330,14 @@ bool deletes_dead_text(storage::DiskStore& store, const dht::Entry& entry) {
          entry.version <= store.version_of(entry.key, layout::part_name(layout::kFenceKind, name->id));
 }
 
+bool asks_for_restored_texts(storage::DiskStore& store, const dht::Entry& entry) {
+  if (!entry.name.starts_with(layout::kIntentKind) || entry.version != kAskingVersion) {
+    return false;
+  }
+  const std::optional<dht::Version> listed = store.version_of(entry.key, layout::catalogue_name_of_intent(entry.name));
+  return listed > kAskingVersion && is_without_record(*listed);
+}
+
 }  // namespace
 
 std::optional<Objection> object_to(storage::DiskStore& store, const dht::Entry& entry,
@@ -324,6 +347,9 @@ std::optional<Objection> object_to(storage::DiskStore& store, const dht::Entry& 
   }
   if (entry.name.starts_with(layout::kProbeKind)) {
     return object_to_probe(store, entry);
+  }
+  if (asks_for_restored_texts(store, entry)) {
+    return Objection{.kind = Objection::Kind::listing_differs};
   }
   if (entry.name.starts_with(layout::kSealKind)) {
     return object_to_seal(store, entry);

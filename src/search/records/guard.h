@@ -8,6 +8,10 @@
 
 namespace mosaic::search {
 
+// An intent of this version loses to every other. It only asks for a refusal if a restore has left the listing's texts
+// in the catalogue without a record, which saves every other publish a read.
+inline constexpr dht::Version kAskingVersion{1};
+
 // Nothing for an entry that may be stored, or that is not part of a record. `epoch` is this first holder's: an older
 // listing was admitted by another, and its writer is no longer there to meet an objection.
 std::optional<Objection> object_to(storage::DiskStore& store, const dht::Entry& entry, std::optional<dht::Epoch> epoch);

@@ -4,6 +4,7 @@
 
 #include "dht/era.h"
 #include "search/records/catalogue_entry.h"
+#include "search/records/guard.h"
 #include "search/records/stored_record.h"
 #include "search/records/write_failures.h"
 
@@ -62,14 +63,26 @@ Task<Outcome<dht::Version>> ListingWriter::announce(PublishJob* job) {
     co_return unread();
   }
   // A removal by name must be able to find every listing, however this publish ends.
-  if (!job->edit.name.empty()) {
-    dht::Batch intent;
-    layout::add_intent(intent, job->record.id, layout::Slot::of(key_.id(), job->edit.name), *version);
-    if (!is_saved(co_await dht_.write(std::move(intent), {.deadline = job->limit.deadline, .crowded = true}))) {
-      co_return not_saved("the listing's name");
-    }
+  if (!job->edit.name.empty() && !co_await save_intent(job, *version)) {
+    co_return not_saved("the listing's name");
   }
   co_return version;
+}
+
+Task<bool> ListingWriter::save_intent(PublishJob* job, dht::Version version) {
+  const auto slot = layout::Slot::of(key_.id(), job->edit.name);
+  const dht::WriteOptions options{.deadline = job->limit.deadline, .crowded = true};
+  dht::Batch intent;
+  layout::add_intent(intent, job->record.id, slot, version);
+  dht::Batch asking = intent;
+  if (job->stored.version == dht::Version::none) {
+    layout::add_intent(asking, job->record.id, slot, kAskingVersion);
+  }
+  const dht::WriteResult result = co_await dht_.write(std::move(asking), options);
+  if (result.refusals.empty()) {
+    co_return is_saved(result);
+  }
+  co_return co_await recall_lost(job) && is_saved(co_await dht_.write(std::move(intent), options));
 }
 
 Task<bool> ListingWriter::recall_lost(PublishJob* job) {
@@ -142,9 +155,9 @@ Task<dht::WriteResult> ListingWriter::send(PublishJob* job, dht::Version version
     job->stamp = std::max(job->stamp, objection.stamp);
     if (objection.kind == Objection::Kind::stamp_too_high) {
       overtaken_at = objection.stamp;
-    } else if (objection.kind == Objection::Kind::stamp_too_low) {
-      overtaken_at.reset();
-    } else if (objection.kind != Objection::Kind::ended) {
+    } else if (objection.kind != Objection::Kind::ended &&
+               (objection.kind != Objection::Kind::stamp_too_low || overtaken_at)) {
+      // If one stamp is too high and the next too low, none fits this version.
       co_return result;
     }
     // With a new version it would undo a removal that has overtaken it. After a stamp that was too low, which may have

@@ -15,8 +15,6 @@ class ListingWriter {
 
   // A version under which the listing may be sent. The job learns of the live listing on the way.
   Task<Outcome<dht::Version>> announce(PublishJob* job);
-  // Tells the job what the catalogue knows beyond the record. False if either could not be read.
-  Task<bool> recall_lost(PublishJob* job);
   // Sends the listing and its record, and meets the objections that need no new version.
   Task<dht::WriteResult> send(PublishJob* job, dht::Version version);
   // Nothing if another try can meet the objection. A first holder may have been replaced without knowing, so a failure
@@ -28,6 +26,9 @@ class ListingWriter {
 
  private:
   Task<Outcome<dht::Version>> take_version(PublishJob* job);
+  Task<bool> save_intent(PublishJob* job, dht::Version version);
+  // Tells the job what the catalogue knows beyond the record. False if either could not be read.
+  Task<bool> recall_lost(PublishJob* job);
   // Sets the job's stamp and catalogue entry too. `overtaken_at` is the stamp of a statement with a higher version.
   dht::Batch sign(PublishJob& job, dht::Version version, std::optional<Stamp> overtaken_at) const;
   // For the listing to carry, in case this peer fails.

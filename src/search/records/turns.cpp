@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "search/records/catalogue_entry.h"
 #include "search/records/write_failures.h"
 
 namespace mosaic::search {
@@ -74,11 +73,6 @@ Task<> Turns::back_off(PublishJob* job, Time began) {
 }
 
 Task<bool> Turns::read_legacy(PublishJob* job, Namesakes namesakes) {
-  const auto own = namesakes.in_catalogue.find(job->record.id);
-  if (own != namesakes.in_catalogue.end() && own->second.version > std::max(job->stored.version, job->lost.version) &&
-      is_without_record(own->second.version) && !co_await writer_.recall_lost(job)) {
-    co_return false;
-  }
   job->replaced = namesakes;
   std::erase_if(job->replaced.versions, [&](const auto& namesake) {
     return namesake.first == job->record.id || (job->only && !job->only->contains(namesake.first));

@@ -436,6 +436,16 @@ CopiedItem unsigned_catalogue_entry() {
   return item;
 }
 
+TEST(LostTexts, AreKeptWhenTheImageIsPublishedInTheNewNetwork) {
+  BackedUpNetwork network;
+  network.add(1, {.name = "a", .title = "kept", .withdraws_thumbnail = true});
+  BackedUpNetwork fresh(2);
+  fresh.restore(without_records(network.back_up()));
+  fresh.add(1, {.name = "a"});
+  EXPECT_EQ(fresh.texts(1), Texts{"a=kept"});
+  EXPECT_EQ(fresh.thumbnail(1), "");
+}
+
 TEST(LostTexts, FromBeforeStampsYieldToNoOthersOfThatTime) {
   BackedUpNetwork network;
   network.world.run(network.node(kOurs).dht().write(unsigned_catalogue_entry().entries, {.deadline = network.soon()}));

@@ -173,5 +173,30 @@ TEST_F(Ranks, DozensOfRacingPublishesSucceedWhateverTheirCalendars) {
   }
 }
 
+TEST_F(Ranks, ARemovalOfAllNamesMayNotOutrankALaterOneOfOneName) {
+  dht::Batch wide;
+  add_tombstone(wide, key, id, take_version(), std::nullopt, stamp_after(Stamp::none, world.host(kFast).clock()));
+  ASSERT_TRUE(network.remove(kSlow, id, "a"));
+  EXPECT_EQ(stamps_of_overtakers(write(wide)), (std::map<dht::Key, Stamp>{{id.key, stored().rank.stamp}}));
+}
+
+TEST_F(Ranks, AListingThatNoStampFitsTakesANewVersion) {
+  ASSERT_TRUE(network.publish(RecordNetwork::kTheirs, image));
+  dht::Batch wide;
+  add_tombstone(wide, key, id, take_version(), std::nullopt, stamp_after(Stamp::none, world.host(kFast).clock()));
+  world.fabric().set_links([far = world.host(kFast).address()](Address from, Address /*to*/) {
+    return simulated::Link{.delay = from == far ? 300ms : 1ms};
+  });
+  std::optional<Outcome<ImageId>> published;
+  TaskScope scope;
+  Publisher& far = network.node(kFast).publisher();
+  scope.spawn(RecordNetwork::keep_result(far.publish(image, {.name = "a"}, network.in(10s, kFast)), &published));
+  world.run_for(400ms);
+  ASSERT_TRUE(network.remove(kSlow, id, "a"));
+  world.run(network.node(kSlow).dht().write(wide, {.past_guards = true}));
+  ASSERT_TRUE(world.run_until([&] { return published.has_value(); }));
+  EXPECT_TRUE(*published);
+}
+
 }  // namespace
 }  // namespace mosaic::search
