@@ -337,20 +337,47 @@ The same model tightened two that had been loosened before. Each passed afterwar
 | too large a note | has 8,193 bytes, since the limit rose | as strict |
 | a restore's counts | the expected failure became two tests that pass | stricter |
 | two judges must be free of congestion | became three rows for congested judges' higher bar | as strict, by a second reader |
-| frozen machines in three regions | waits 5 s more until the retired list is deleted, and a new case keeps the old timing | no second reader |
+| frozen machines in three regions | waits 5 s more until the retired list is deleted, and a new case keeps the old timing | see below |
 | the advice to an unreachable peer | expects the whole sentence, with the address | stricter |
 
 The 97 files of `tests/bugs` became 41 in `tests/system`, by a script. The lists of collected cases, and of those that need prompt cores, were the same before and after, but for one new name.
 No case has moved into the simulator yet.
 
+A model that wrote none of them read these later.
+
+| test | verdict |
+| --- | --- |
+| `FrozenMachines`, 5 s more in three regions | As strict. The list now stays for 3 s, and hid the hazard without the wait. The case of an upload still fails with `retirements-are-no-handovers`. But the two cases of a redirect pass with that and `redirect-keeps-the-stage` together, in all five layouts, four of which have no wait. So they do not guard that rule, and `ProofRules.AReadThatFollowsAHandoverNeedsLaterClocks` does. |
+| the simulator's five voters | **Looser**, for exactly the layout that the guarantee names: four machines, three of them with one peer. Every other layout must still reach seven, and no check of answers or copies changed. It also lets five of six peers pass in that layout. |
+| the rolling upgrade | As strict in its limits, and it still rolls forward, back and forward at least once. Its mark `needs_prompt_cores` makes its surroundings **easier**: no test now requires 99.9% of a roll on busy cores. |
+| `test_a_restore_puts_back_what_dead_peers_held` | As strict. It still kills every holder of a range and requires that images were lost, and the peer that made the backup may now be among the dead. |
+| `Hubs.ThatAreLate…` | It asserts the new rule: a hub is waited for through syncs of 1 s, and is gone round at 4 s unless there is pressure. It writes one entry for 60. |
+| tests that make listings by hand, or compare whole answers | As strict. They give or allow a date. |
+
+That model changed two tests itself, and these verdicts are its own.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `TheWaitAtAFullDoor…`, now `FullDoor.CountsAgainstTheTimeLimit` | 12 peers for 4, and pauses of 10 s for 1. The first search must really wait. Two mutations had passed it | stricter, with the same limits |
+| `test_full_stores_take_removals_whatever…` | It tops the stores up with small images and tries each of 20 names once, until a `busy` replacement leaves both images listed. If an old image has gone by then, the new one must have all its postings | the same assertions, after a set-up that is now checked |
+
+The second had once failed in CI with neither image listed. It repeated one replacement until that was `busy`, and so did not notice if an earlier try had succeeded.
+Stores that had refused large images still took a small one in 7 of 64 runs. In one of six runs that repeated it four times, a try was saved after two `busy` ones, and the same assertion then failed. The run in CI also took 7 s longer than usual, as repeated tries would.
+Its answers were not kept, so this cause is likely and not proven. In all 40 runs where the old image was listed before the removal it stayed, twice with a holder's crash just before.
+
+## Hubs that wait out a suspension
+
+`Hubs.ThatAreLateAreWaitedForOnlyUnderPressure` required that a hub be gone round when syncs take 1 s, which is [no longer the rule](publishes-through-faults.md).
+`Hubs.ThatAreLateGetTheTimeOfASuspensionAndMoreUnderPressure` requires it at 4 s, and forbids it at 1 s or under pressure. It writes one entry where the old one wrote 60, and gives it 9 s where that gave 4.
+
 ## Known issues without an expected failure
 
-Every expected failure names a file of [the bugs](bugs). All have a line in the [known issues](../docs/known-issues.md), except the two of [the transport's missing window](bugs/K27-loosened-tests.md), which the layer of writes hides from users.
-These known issues have no expected failure:
+Most of the [known issues](../docs/known-issues.md) in which lost peers stop the rest have an expected failure, in `KnownStops`, `Lineages` or `tests/system`. These have none:
 
 | known issue | test |
 | --- | --- |
-| [a few distant racers](bugs/few-distant-racers-are-busy.md) that each need a turn | Only dozens of racers, and two with `unless_removed`, have one. |
-| a large network's copies after a partition | None, since it [was never reproduced](bugs/K14-audits-after-a-partition.md). |
-| [both sides stuck](bugs/restart-revives-an-unfinished-recover.md) after an unfinished `recover` | None. It is known from reading. |
-| all under "Answers can be wrong", "Collections" and "Routers", and a slow machine with most votes | None. Testers found them last, several only by reading. |
+| two laptops beside a server; a hand-in makes searches `partial`; about 240 publishers of one picture | An ordinary test requires today's behaviour: `Floor.OneMachineAnswersReads…`, `StalledRejoin.*` and `CrowdedImages.AnswersSayIf…`. |
+| [both sides stuck](bugs/restart-revives-an-unfinished-recover.md) after an unfinished `recover`; the thawed peer that stayed `busy` | None, since neither was reproduced. The second's likely cause has a test. |
+| a healthy peer suspended among four; a slow machine with most peers; a flooding caller; a proxy of over 256 peers; the other waits after a `recover` or an unfinished replacement | None was written. |
+| the figures of large networks, sleepers and pictures, and all under "At full size" | Benchmarks measure most of them. |
+| those under "Collections" and "Routers", and under "Members" all but the sponsor's | None was written. |

@@ -30,6 +30,15 @@ We chose five, since one machine fails more often than three at once, and the [f
 
 The seed that is left has [a thin line](bugs/thin-line-is-suspended-late.md).
 
+## Two seeds that pay the price
+
+Repairs never ended in the seeds 7012165 and 7015763 of `--wide --uneven`, at `cd1d786`. In both, three peers die for good at once: two lone ones, and one of the server's.
+That is three of some ranges' five voters, so those need `recover`. It is the trade's third row, and `KnownStops.TwoOfThreeLonePeersFailTogetherWithOneOfTheServers` shows it.
+The simulator still asks for three deaths, so such seeds go on failing.
+
+Weights could spare this case, though not that of all three lone peers. With two votes for each of those and one for each of five peers on the server, six of eleven decide.
+That needs eight voters, and new proofs of the quorums after restarts. It was not built.
+
 ## Congested judges
 
 With the second variant, seed 6001015 failed in another way. A machine with three votes lost 27% of its datagrams, and all four sound peers then took themselves for congested.

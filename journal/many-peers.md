@@ -100,3 +100,8 @@ others were saturated: search p99 1.4 s, publishes up to 9.1 s. That led to the 
 with the fullest peer at 1.44 times the mean. [The disks were full](calm-balance.md#the-load-that-stalled-at-956000-images), as we found
 later. Straight afterwards, while merges and splits ran and most data was
 [not cached](cold-reads.md), 87% of searches were complete, with a p99 of 1.2 s.
+
+## Version 0.5.0 in turn with `96fc6b6`
+
+Among 1,440 peers, `d3379c9e` had a search p99 of 9.3, 8.5 and 8.8 ms, against 20.6, 20.1 and 32.8. An earlier comparison, of `89fb1d5b`, gave 10.2, 9.3 and a starved 27.0, against 25.0, 30.4 and 33.1.
+Its ratio of 0.34 owed more to a slow baseline than we thought. Between the two builds a peer's second fell from 4.0 to 3.6 ms and from 46 to 43 datagrams, though on different computers.

@@ -95,3 +95,37 @@ and CPU 4.5 and 4.7 ms a request against 5.0 and 4.0. So few runs cannot tell th
 
 Runs differ by about 5 MiB, which is probably how full the log happens to be. So a peer near its share is under 64 MiB with little to spare, a bulk load is at the limit, and 600 times the share is still
 above it. What rests is 11 MiB of names, 7 of trees, 13 of tables and 5 of vocabulary. The tables still see no churn, and the peer has only two others to talk to.
+
+## The peak while words arrive
+
+A peer that [fetched 250,000 words](what-grows-with-the-network.md#memory) once took 82 MiB, and 107 when we ran it again. We suspected the queue of writes to the vocabulary's file.
+The cause was that a first holder stores every known retirement that its range lacks, and began a handover for each at once: 20,068 at one of three peers.
+It now has at most 512 under way. The set of retirements that were read, and the list of a range's, also stopped being trees.
+
+These are the phases of `whole_peer.py` with synthetic images and data in memory, on two cores of a busy machine. The rests were shorter, and ten times the share lasted only the 20 s of tidying.
+The most private memory in MiB, one run a row:
+
+| | while the words are stored | bulk load | tidying, at ten times its share |
+| --- | --- | --- | --- |
+| before | 107.0 | 74.1 | 73.9 |
+| 512 at once | 33.0 | 63.9 | 66.3 |
+| and no trees | 34.1 | 66.2 | 74.3 |
+| the same again | 33.8 | 66.6 | 66.5 |
+
+**The target of 64 is still missed**, and dropping the trees gained nothing beyond the spread. The peak was one of small networks with a large vocabulary: among 60,000 peers each holds a few retirements.
+
+A heap profile of the full peer after a restart shows what is left. No part is large enough to close the gap without a new design.
+
+| | MiB |
+| --- | --- |
+| names of entries | 12.1 |
+| the draft of a value file, reserved but only partly touched | 8.0 |
+| cell trees of 16 lists | 6.9 |
+| routes, and their index by holder | 6.9 |
+| peers, and their two indexes | 6.1 |
+| the vocabulary | 5.9 |
+| the transport's sessions and routes | 4.9 |
+| tails | 3.5 |
+
+The benchmark's shape is older than the design. The seed for 60,000 peers has 26,102 words, not 250,000, and a peer holds one or two lists, not 16. That should save about 5 MiB of
+vocabulary and some of the trees, and cost more in training. We did not measure it.

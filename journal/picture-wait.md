@@ -1,5 +1,7 @@
 # Reading a picture in a third of the time
 
+Some or all of the code behind this entry was [left out](left-out-after-0.5.0.md).
+
 **Problem.** On loopback the network is under a tenth of a search by picture. In release 96fc6b6 the rest was 60 ms for a small JPEG, 150 ms for one of 12 megapixels
 and over a second for a HEIC. A profile showed that the checks for damage decoded JPEG and HEIC a second time, and that a command spent 45 ms loading 114 libraries.
 An image's id is the hash of its features, so no bit might change. Each picture had to keep its own confined process.
@@ -148,3 +150,34 @@ The small JPEG, which these changes hardly touch, lies at the target's edge: 0.3
 which halves the pages, and a transform of our own in wider vectors.
 
 `bench/same_bits.py` found no change in 7,168 readings of 1,406 files before stripes, or in 878 readings of 173 files with them. The fuzzer compared groups with libjpeg on 1.1 million inputs.
+
+## A third pass, at the small JPEG
+
+All of this ran on two cores of a busy EPYC, with the 17 wallpapers at 500 by 375 pixels, or at 12 MP with noise and 2.8 MB. They were also used in tuning.
+On one core a small JPEG took 1.7 ms to decode and resize, 7.8 for the planes, 3.4 for points and directions, 0.4 to choose, 3.2 for descriptors, 1.1 to look for a negative and 0.45 to confine the process.
+
+| change, each by itself | without | with | |
+| --- | --- | --- | --- |
+| the signs of a negative in vectors; they are measured last, with nothing beside them | 1.2 ms | 0.3 | kept |
+| every other tap of the blur along a row is shuffled from aligned loads; the extractor's wait | 20.3 | 19.8 | kept |
+| fused sums in resizing, which are exact; reading 12 MP, two series | 26.0, 27.6 | 26.8, 27.0 | kept, though within the noise |
+| `mosaic publish` counts the cores that it may use, and not the machine's; a second, two series | 24.9, 26.4 | 27.0, 26.2 | kept: 3 extractors in place of up to 16 |
+| [the waiting process reads a tiny picture](experiments/extractor_rehearsal.diff), to map its code; the wait | 19.8 | 19.8 | dropped |
+| Huffman tables of 10 bits, to fit the first cache; reading 12 MP | 28.9, 26.6 | 29.9, 30.1 | dropped |
+| of 12 bits | 28.9, 26.6 | 30.6, 27.6 | dropped |
+| a block's coefficients are put in order by one shuffle at its end | 27.0 | 27.2 | dropped |
+| [that, and bits fetched by their position](experiments/jpeg_fewer_instructions.diff) | 26.8 | 30.7 | dropped |
+| resizing adds up four pixels' vectors together | 27.0 | 27.6 | dropped |
+
+We had guessed that Huffman decoding was bound by its 58 instructions for each lookup, or by the cache. Neither held. That leaves the chain of lookups, which only two streams at once would shorten.
+
+| `bench/picture_wait.py`, in turn | release | before | now | ratio to the release |
+| --- | --- | --- | --- | --- |
+| small JPEG over HTTP, ms, median of 4 rounds | 80.2 | 27.7 | 25.8 | 0.35 → 0.32 |
+| of 9 rounds, ten minutes later | 83.4 | 24.3 | 23.6 | 0.29 → 0.28 |
+| 12 MP publishes a second and a core | 4.7 | 13.2 | **13.1** | 2.8 |
+
+The extractor's own wait fell from 21.5 to 19.8 ms. Both series over HTTP are under a third, but the machine's load moves the ratio more than these changes did. **Publishing still misses 25.**
+In a profile at 82 ms a photograph, Huffman decoding took 19, SIFT about 18, the kernel 17 (12 to clear pages), the peers and the command 10, libjpeg 6 and resizing 4.
+
+Not built: finding directions only for the 300 points that are chosen, of 1,400. It would save up to 2 ms. But the cut at the 5,000 strongest points counts every direction, so ids would be the same only almost always.

@@ -302,6 +302,47 @@ The unit tests, 3,000 simulated seeds and the short check had all missed both ca
 
 With both fixes (`d948a32`), the same seed kept every promise on 3, 5 and 32 peers. On 12 and 104 peers it met every expectation through all the faults, but we stopped it during its closing steps, so that is no verdict. The test suite shared the machine for its first ten minutes, and the load average reached 36 on 32 cores.
 
+## Version 0.5.0
+
+A model that wrote no product code compared the guarantees with the check. Each has a check, or a row in the README's table of what is left out. Dates, profiles, blocks in backups and syncs were added to that table.
+
+It then ran the faults a few at a time, on three cores of a busy machine, in memory and at 25 stories a second. Only `stalled_disks` and the faults of `check machines` were left out. Every run kept every promise.
+
+| commit | seeds | peers | faults |
+| --- | --- | --- | --- |
+| f5658c8b | 8000001 to 8000011 | 7 to 24 | all of `regions`, `stewards` and `upgrades`, both merges, and an upgrade from 96fc6b6 |
+| f5658c8b | 8000101 to 8000116 | 3 to 12 | all ordinary ones, four of disks and three wide ones |
+| 6a5ca1f7 | 8000201 to 8000207, 8000305, 8000306 | 7 to 108 | `freeze_region` on 108, the other seven wide ones, and both kinds of upgrade |
+
+At d43f1070, seed 8000401 kept every promise through a lost region on 108 peers. **Seed 8000402 failed:** [a merge lost an acknowledged edit](bugs/merge-lets-a-replacement-lose-an-edit.md), which is open.
+
+### The last check
+
+Twelve networks of d290e9b1 (`0.5.0+3cb487900d1e`) ran side by side, each on two to four cores of its own, with the seeds 8001000 to 8001011. All kept every promise, in 311,344 answered requests. That does not close the lost edit, whose code was the same.
+
+| networks | faults |
+| --- | --- |
+| 24 peers, and three of 108 that took two faults each | all of `regions` |
+| 9 and 7 peers | all of `stewards`, and of `upgrades` |
+| 12 peers that 96fc6b6 founded | the upgrade of all, `kill_two`, `old_folders`, `kill_all` and `client_only` |
+| 16 peers, wide | `recover_beside_live_holders` and `online_restore` |
+| 5, 7, 12 and 12 peers | the 32 ordinary faults, each once |
+
+Their cores were 21 to 40% busy on average. In the later minutes the host took up to half of their time for a while.
+
+### The mutations
+
+All 420 that existed at 94291061 were due, and all but the one that is marked `redundant` were run. That took about 40 minutes on four shared cores, with a scratch runner and not `run.py`.
+It compiled only the changed files, and linked them ahead of the archives, so that four mutations ran at once. It first tried the tests whose names share words with the rule, and counted a failure only if that test passed unchanged.
+Most mutations fell to one of their first twelve tests. A failure may also come from redrawn random numbers, which we did not rule out for each.
+
+| mutations | outcome |
+| --- | --- |
+| 416, and the four later ones of dates | noticed |
+| `door-not-told-the-deadline` | Its test passed, and so did over 500 others. That search came just after a refusal, and so never waited. The test is [mended](changed-tests.md#from-ab1df38-on). |
+| `deadline-begins-after-the-door` | The same test passed, and nearly 500 others. Among four peers the asker held everything, so no lookup waited. Mended too. |
+| `tombstone-covers-nothing` | It no longer compiled, which `--check` does not see. Mended, and noticed. |
+
 ## Mistakes of the check
 
 - The first texture, four descriptors in every third image, never made a word stripe. One descriptor 24 times in each

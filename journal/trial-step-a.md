@@ -117,4 +117,60 @@ One run each, all with the same door. The patched builds have the mended wait an
 Among 3,000 peers most of about 97 failures were then no refusals, and we did not find out which change is to blame.
 `Teams.TwoOfFortyMachinesAreLost` and `TwelvePeers.TenTimesWhatTheLinesCarry` also failed with the patch.
 
-None of the changes in the fourth run's build is in the product yet. Four other test workers shared the computer during that run.
+Four other test workers shared the computer during that run. Those two tests use no hubs, and the patch's part for hubs was [taken up later](publishes-through-faults.md).
+
+## Later runs
+
+One run each, on a slower computer whose host took a varying share of the time.
+
+| calm; faulty | `f5658c8b` | the same, traced | shared votes and a first version of [the new rules](publishes-through-faults.md), traced |
+| --- | --- | --- | --- |
+| time stolen by the host | 9%; 6% | 2%; 2% | 16%; 6%, beside two other jobs |
+| cores busy | 63%; 77% | 41%; 61% | 78%; 69% |
+| searches complete | 99.29%; 96.92% | 100%; 100% | 100%; 100% |
+| publishes acknowledged | 95.37%; 88.04% | 99.98%; 99.40% | 98.12%; 99.85% |
+| faulty half: refused; too late; unanswered | not counted | 48; 3; 0 | 2; 10; 1 |
+| a peer's datagrams a second | 61; 83 | 52; 72 | 58; 59 |
+| copies back after | 114 s | 29 s | 82 s |
+
+All three missed, and none had a wrong answer. In the last, 144 of the calm's 159 failures came in its first 10 s, and the ten late publishes had all begun within half a second, at the cut.
+It lacked the rules for many late hubs, short time, near deadlines and slow syncs.
+
+On a steadier computer, two builds without the new rules ran in turn, with halves of 50 s and only the cut. The host starved the first run of each, in which no publish succeeded.
+
+| faulty half, two runs | `ff3bbc5b` | with shared votes |
+| --- | --- | --- |
+| publishes acknowledged | 99.64%, 99.52% | 98.75%, 99.66% |
+| a peer's datagrams a second | 66.5, 69.6 | 57.5, 56.4 |
+
+## Step a holds
+
+The whole step ran three times in turn on the steadier computer. The new build has shared votes, splits in an outage, and all but the last of [the new rules](publishes-through-faults.md), with the old compiler's profile.
+It lacks the listings' dates, and has a delayed flush of idle stores that we then dropped. The host took 3% of the time at most. No answer was wrong.
+
+| three runs each | `f5658c8b` | new |
+| --- | --- | --- |
+| calm: search p99, ms | 85, 42, 43 | 37, 22, 32 |
+| searches complete | all | all |
+| publishes acknowledged | 96.27%, 99.98%, 99.98% | all, with a p99 of 2.7, 2.1 and 4.7 s |
+| faulty: search p99, ms | 84, 230, 502 | 52, 39, 50 |
+| searches complete | 99.995%, 99.96%, 99.77% | all |
+| searches that were confirmed | 0.33%, 0.59%, 0.91% | 0.019%, none, 0.009% |
+| publishes acknowledged | 99.13%, 97.84%, 91.09% | all, with a p99 of 6.0, 5.4 and 6.0 s |
+| a peer's second: CPU, ms | 7.9, 8.1, 8.8 | 6.2, 6.0, 6.5 |
+| its datagrams | 78, 81, 85 | 56, 56, 57 |
+| cores busy | 76%, 77%, 83% | 63%, 62%, 66% |
+| busiest over mean: CPU | 2.70, 2.75, 2.71 | 1.97, 2.03, 1.94 |
+| lookups | 6.02, 5.64, 5.76 | 2.40, 2.56, 2.28 |
+| postings | 2.15, 2.20, 2.16 | 1.91, 2.14, 1.83 |
+| copies back after, s | 84, 41, 115 | 37, 33, 28 |
+
+The publish p99 and the balance still miss, but they do not hold up [step b](trial-step-b.md).
+
+## One run of `ba1da8de` failed before the load
+
+On the unsteady computer, its founding took 70 s in place of 10 to 15, and the preload gave up on its first images. **We do not know why.**
+Browser tests and a promise check ran beside it, and the script records no stolen time before the main spell. Starved runs of earlier builds also had no publish succeed, but a regression is not ruled out.
+
+This is the only rehearsal with the hubs' last changes and without the delayed flush. Those changes ask a hub early for a sign of life, and alter how long silent and late ones are waited for.
+A smaller repeat ran out of time during its founding.

@@ -52,6 +52,21 @@ One in 200 lies between that churn, 0.08% of the ranges, and one lost machine of
 | A reply of 1,400 facts was merged at once | 256 at a time. Smaller replies would have tripled a distant joiner's round trips. |
 | Hundreds of gone peers were forgotten at once | 64 a second. The first version stopped after one batch, since the rest then counted as few, which are kept for a week. |
 
+## The longest events that remain
+
+The simulator repeats the same events, so the least of five runs for each one leaves out most of a busy machine's noise. The longest such event, in ms:
+
+| | joining | churn | five machines lost | a tenth cut off |
+| --- | --- | --- | --- | --- |
+| before | 1.72 | 1.11 | 1.42 | 1.57 |
+| **a team's ranges are described once when one of its peers changes** | 1.77 | 1.10 | 1.18 | 1.44 |
+| also, the check that routes cover the ring goes on from its last gap (`experiments/resumed_cover_check.diff`) | 1.88 | 0.83 | 1.04 | 1.29 |
+
+The last change cannot touch the last three columns, so they show a drift as large as the first change's gain. The target is still missed.
+
+Half of the longest event of joining is one pass over all routes, when the last has come. Resuming did not shorten it, so that was left out.
+In the outages, three tenths of a long event go to finding a changed peer's routes. Reviewing them in steps after the message would be the next thing to try.
+
 ## Gateways
 
 They had up to 2.7 times the mean CPU among 12,000 peers under faults. Suspensions now [make no news](routes-without-suspensions.md), and gateways gather routes for twice as long.

@@ -15,3 +15,7 @@ Of those 12 s, 8 were only the time for which one strike is remembered.
 **Cost.** None known.
 
 Seed 430082, with partial searches, had [another cause](bad-line-gets-sound-holders-suspended.md).
+
+**Still open:** seed 7008972 of `--uneven`, at `cd1d786`. One of four remaining peers took 0.7 to 1.5 s to sync, and after 12.6 s it had been suspended nowhere. The cause is not known, and no test shows it.
+Publishes kept their limit in 12 runs of `slow_disk --peers 4`, in 150 seeds of `--peers 4 --only-slowness` and in 119 of `--uneven --only-slowness`, all at `160ebfb`.
+The seeds 7000326, 7010420 and 7001921, which were reported with it, pass at `cd1d786`.

@@ -1,5 +1,6 @@
 #include "members/key_transfer.h"
 
+#include "dht/wire_time.h"
 #include "members/boxes.h"
 #include "members/packed.h"
 
@@ -25,7 +26,8 @@ wire::KeyReply grant_key(const Papers& papers, const wire::KeyRequest& request, 
       const Secret own = guest_secret(*unpack<Secret>(key.secret()), incarnation_of(*card, request.run_number()));
       key.set_secret(std::string(bytes_of(own)));
     }
-    grant.set_age_ms(std::min(runtime.clock.now() - papers.key_made(), TrafficKeys::kStandsAloneAfter) / 1ms);
+    grant.set_age_ms(
+        dht::to_wire_ms(std::min(runtime.clock.now() - papers.key_made(), TrafficKeys::kStandsAloneAfter)));
   } else if (!bans.is_complete(papers.ledger())) {
     return {};  // It may yet be spared.
   }

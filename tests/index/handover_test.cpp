@@ -469,5 +469,23 @@ TEST(Seeding, ASeedOfManyOffersArrivesWhole) {
   EXPECT_EQ(network.peer(0).index.status().digest, elsewhere.digest());
 }
 
+TEST(MissedRetirements, HoldersThatLackThousandsStoreThemInTurns) {
+  IndexNetwork network(8, 3, kManual);
+  std::string file(kVocabularyFileHeader);
+  for (const Plan& plan : many_splits(9000, network.world.random())) {
+    file += vocabulary_record(plan);
+  }
+  network.cut_power(0);
+  std::ignore = network.world.host(0).runtime().disk.replace("vocabulary", file);
+  network.world.run_for(1s);
+  network.start(0);
+  size_t stored = 0;
+  for (const Time end = network.world.now() + 45s; network.world.now() < end; network.world.run_for(100ms)) {
+    const size_t before = std::exchange(stored, retired_words(network.peer(1).store).size());
+    ASSERT_LE(stored - before, 3 * 512);
+  }
+  EXPECT_EQ(stored, 9000);
+}
+
 }  // namespace
 }  // namespace mosaic::index

@@ -31,6 +31,21 @@ TEST_F(Tickets, TenJoinersRaceForThreeUsesThroughPowerCutsOfTheSponsor) {
   }
 }
 
+// An expected failure: see docs/known-issues.md.
+TEST_F(Tickets, StayUsedUpAtASponsorOnAnOldDisk) {
+  found(4);
+  const Ticket ticket = ticket_from(peers[0], {.uses = 1});
+  const auto old_disk = peers[0].host.disk().snapshot();
+  ASSERT_TRUE(world.run(redeem_for(add(), ticket)));
+  ASSERT_FALSE(world.run(redeem_for(add(), ticket)));
+  cut_power(peers[0]);
+  peers[0].host.disk().restore(old_disk);
+  start(peers[0]);
+  world.run_for(1min);
+  const bool is_refused = !world.run(redeem_for(add(), ticket));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
+}
+
 TEST_F(Tickets, EachRefusalSaysWhy) {
   found(4);
   const auto refusal = [this](Peer& joiner, const Ticket& ticket) {

@@ -70,17 +70,30 @@ def test_the_old_image_stays_though_a_holder_had_begun_to_finish(site, fail):
     assert not until(lambda: not peer.has(old), 25), f"both images are gone: {peer.catalogue(name='n')}"
 
 
+def half_replace_one(peer, olds):
+    """Returns its name and its new image. Full stores can find room again, and a name is spent once they do."""
+    small = (descriptors(n, 12) for n in count(100_000))
+    for number, (name, old) in enumerate(olds.items()):
+        # Stores that refuse large images may still take dozens of these.
+        require(until(lambda: peer.publish(next(small), deadline_ms=2000).status == 503, 60, pause=0), "no room")
+        new = id_of(rows := descriptors(100 + number, 12))
+        status = peer.publish(rows, name=name, title="short", replace=True, deadline_ms=2000).status
+        if not peer.has(old):
+            assert sure(partial(peer.get, new, "/audit"))["min_copies"] == 3
+        elif status == 503 and peer.has(new):
+            return name, new
+    require(False, "only its record is stored")
+
+
 @needs_prompt_cores
 def test_full_stores_take_removals_whatever_their_texts_and_names(site):
     peer, *others = site.found(3, "--max-disk", "4MB", "--freeze-vocabulary")
     [placeholder] = set(each(lambda n: peer.save(descriptors(3, 5), name=f"n{n}"), range(200)))
-    old = peer.save(descriptors(1), name="n", title="t" * 2000)
+    olds = {f"old{n}": peer.save(descriptors(10 + n), name=f"old{n}", title="t" * 2000) for n in range(20)}
     fill(peer)
-    new = id_of(rows := descriptors(2, 12))
-    replace = partial(peer.publish, rows, name="n", title="short", replace=True, deadline_ms=2000)
-    require(until(lambda: replace().status == 503 and peer.has(new), 20), "only its record is stored")
+    name, new = half_replace_one(peer, olds)
     assert [peer.remove(image).body.get("removed") for image in (new, placeholder)] == [1, 200]
-    assert [one["id"] for one in others[0].catalogue(name="n")] == [old]
+    assert [one["id"] for one in others[0].catalogue(name=name)] == [olds[name]]
 
 
 # The holder that finishes a failed replacement is cut off, and the user backs out. The old image must stay.

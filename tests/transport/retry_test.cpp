@@ -197,6 +197,18 @@ TEST_F(Signal, AQueueOnTheWayShowsAndALongerPathIsExcusedInTheEnd) {
   EXPECT_EQ(meter.congestion(), 0ms);
 }
 
+// The replies in a thawed peer's socket have waited for the whole freeze by the calendar, but not by its clock.
+TEST_F(Signal, RepliesThatSeemOlderThanTheirCallsLeaveTheDoorOpen) {
+  constexpr Duration kFrozenFor = 30s;
+  hear(5, [](uint32_t) { return std::pair(0ms, 20ms); });
+  hear(1, [&](uint32_t) { return std::pair(0ms, 20ms - kFrozenFor); });
+  for (int minute = 1; minute <= 10; ++minute) {
+    hear(60, [](uint32_t) { return std::pair(0ms, 20ms); });
+    EXPECT_EQ(meter.congestion() / 1ms, 0) << "minute " << minute;
+    EXPECT_FALSE(meter.is_congested());
+  }
+}
+
 TEST_F(Signal, AShortQueueOnTheWayClosesTheDoorOnlyOnceItOverflows) {
   hear(5, [](uint32_t) { return std::pair(0ms, 20ms); });
   hear(3, [](uint32_t) { return std::pair(0ms, 170ms); });

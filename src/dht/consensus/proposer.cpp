@@ -5,6 +5,7 @@
 
 #include "dht/common_wire.h"
 #include "dht/gather.h"
+#include "dht/wire_time.h"
 
 namespace mosaic::dht {
 namespace {
@@ -137,7 +138,8 @@ Task<bool> Proposer::run_second_phase(Config current, wire::Proposal proposal, s
 
 Task<> Proposer::ask_to_accept(SecondPhase* phase) {
   if (Replica* own = replicas_.at(phase->current)) {
-    phase->proposal.set_wait_ms((own->withhold_leases(phase->proposal, context_.now()) - context_.now()) / 1ms);
+    const Time now = context_.now();
+    phase->proposal.set_wait_ms(to_wire_ms(own->withhold_leases(phase->proposal, now) - now));
   }
   phase->accepted.set(
       (co_await run_phase(phase->current, phase->proposal, phase->known, {}, kLease + phase->patience)).has_value());

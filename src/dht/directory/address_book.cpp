@@ -122,6 +122,18 @@ std::optional<transport::Contact> AddressBook::random_partner() {
   return std::nullopt;
 }
 
+std::optional<transport::Contact> AddressBook::peer_to_probe() {
+  constexpr size_t kTimesAsOften = 32;
+  const std::set<PeerId>& owing = peers_.owing_records();
+  if (!owing.empty() && runtime_.random.below(peers_.count() + kTimesAsOften) < kTimesAsOften) {
+    const PeerId id = *std::next(owing.begin(), static_cast<ptrdiff_t>(runtime_.random.below(owing.size())));
+    if (id != peers_.self().id) {
+      return peers_.find(id)->info.contact();
+    }
+  }
+  return random_partner();
+}
+
 // Remembered addresses go first, so that a network that restarts does not descend on the invite's contacts.
 std::optional<transport::Contact> AddressBook::seed() {
   const bool contact_turn = ++seeds_given_ % 3 == 0 && !contacts_.empty();

@@ -30,6 +30,7 @@ class AddressBook : public Partners {
 
   size_t network_size() const override { return peers_.count(); }
   std::optional<transport::Contact> random_partner() override;
+  std::optional<transport::Contact> peer_to_probe() override;
   std::optional<transport::Contact> seed() override;
   std::optional<transport::Contact> long_shot() override;
   void unreachable(transport::Contact contact) override;

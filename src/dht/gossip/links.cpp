@@ -156,7 +156,7 @@ void Links::rotate() {
   }
   // Nobody on another machine has a link to most peers, and so would notice that their machine is lost.
   if (partners_.machine_count() < partners_.network_size()) {
-    keep(partners_.random_partner(), Purpose::probe);
+    keep(partners_.peer_to_probe(), Purpose::probe);
   }
 }
 

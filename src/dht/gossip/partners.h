@@ -16,6 +16,8 @@ class Partners {
   virtual size_t network_size() const = 0;
   // A peer that is believed to be alive.
   virtual std::optional<transport::Contact> random_partner() = 0;
+  // Any, but sooner one whose unnoticed death would keep all searches partial.
+  virtual std::optional<transport::Contact> peer_to_probe() { return random_partner(); }
   // An address from the invite or from an earlier run.
   virtual std::optional<transport::Contact> seed() = 0;
   // An address that is believed dead, and so may lie beyond a partition.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "dht/wire_time.h"
+
 namespace mosaic::dht {
 namespace {
 
@@ -93,7 +95,7 @@ wire::Strikes Neighbours::own_strikes(Time now, uint64_t held_to) const {
       count.set_incarnation(static_cast<uint64_t>(run));
       count.set_line(known.line.size());
       count.set_batches(known.batches.size());
-      count.set_stall_ms(known.stall / 1ms);
+      count.set_stall_ms(to_wire_ms(known.stall));
     }
   }
   return strikes;

@@ -21,6 +21,13 @@ constexpr Duration kTellTimeout = 3s;
 constexpr int kTellTries = 10;
 constexpr int kCallsToTheSilent = 3;
 constexpr size_t kToldAtOnce = 512;
+// Among hundreds of machines, some fail to start or have no path to the founder. Their peers can join later.
+constexpr size_t kPeersForEachStraggler = 20;
+constexpr Duration kWaitForStragglers = 1min;
+
+size_t stragglers_among(size_t peers) {
+  return (peers - std::min(peers, kLeastPeersForTeams)) / kPeersForEachStraggler;
+}
 
 struct UntoldMember {
   PeerInfo peer;
@@ -100,7 +107,7 @@ Task<std::vector<PeerInfo>> call_roster(Context& context, size_t wanted) {
     std::erase_if(silent, [&](const PeerInfo& peer) { return present.contains(peer.id); });
   }
   std::vector<PeerInfo> roster;
-  if (present.size() >= wanted) {
+  if (present.size() + stragglers_among(wanted) >= wanted) {
     std::ranges::copy(present | std::views::values, std::back_inserter(roster));
   } else {
     std::ranges::for_each(silent, [&](const PeerInfo& peer) { context.directory.report_gone(peer); });
@@ -151,8 +158,10 @@ Task<> found_with(Context& context, Replicas& replicas, OpenLevel& level, std::v
     return context.options.founding_peers > 0 && !context.directory.has_routes() && replicas.all().empty() &&
            replicas.lineage().digest() == 0;
   };
-  while (roster.empty()) {
-    if (may_found() && context.directory.peer_count() >= wanted) {
+  for (Time too_few_at = context.now(); roster.empty();) {
+    const size_t listed = context.directory.peer_count();
+    too_few_at = listed + stragglers_among(wanted) < wanted ? context.now() : too_few_at;
+    if (may_found() && (listed >= wanted || context.now() >= too_few_at + kWaitForStragglers)) {
       roster = co_await call_roster(context, wanted);
     }
     if (!roster.empty()) {

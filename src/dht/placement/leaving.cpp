@@ -15,6 +15,7 @@ namespace {
 
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kConfirmTimeout = 2s;
+constexpr size_t kMostTurns = 30;
 
 std::vector<Range> ranges_needing(const PeerInfo& peer, const Replicas& replicas) {
   std::vector<Range> ranges;
@@ -73,27 +74,18 @@ Task<std::set<Range>> confirm_all(Context& context, Replicas& replicas, std::set
   co_return unconfirmed;
 }
 
-// Of members that are leaving together, those with the highest ids stay if some must.
-std::vector<PeerInfo> leavers_that_stay_first(const Context& context, const Replicas& replicas) {
-  std::vector<PeerInfo> found;
-  for (const auto& [first, replica] : replicas.all()) {
-    for (const Member& member : replica.config().members) {
-      const PeerRow* row = context.directory.peers().find(member.peer.id);
-      if (row != nullptr && row->condition.leaving && member.peer.id > context.self.id && replica.binds(context.self) &&
-          std::ranges::count(found, row->info) == 0) {
-        found.push_back(row->info);
-      }
-    }
-  }
-  return found;
+// Of peers that are leaving together, those with the highest ids stay if some must. The others wait to hear of that.
+Duration turn_to_stay(const Context& context) {
+  const auto stays_first = [&](const PeerRow& row) { return row.condition.leaving && row.info.id != context.self.id; };
+  return kHeartbeatInterval * std::ssize(context.directory.list_peers(context.self.id, kMostTurns, stays_first));
 }
 
-bool would_leave_one_machine(const Context& context, std::vector<PeerInfo> staying) {
+bool would_leave_one_machine(const Context& context) {
   const PeerTable& peers = context.directory.peers();
   if (peers.machine_count() > (context.leaving ? 1 : 2)) {
     return false;
   }
-  std::ranges::copy(peers.near(Key{}, peers.count()), std::back_inserter(staying));
+  std::vector<PeerInfo> staying = peers.near(Key{}, peers.count());
   std::erase(staying, context.self);
   return distinct(staying, &PeerInfo::machine) < 2;
 }
@@ -103,15 +95,13 @@ std::optional<std::string> reason_to_stay(const Context& context, const Replicas
   if (ranges_needing(context.self, replicas).empty()) {
     return std::nullopt;
   }
-  const std::vector<PeerInfo> leavers =
-      context.leaving ? leavers_that_stay_first(context, replicas) : std::vector<PeerInfo>();
-  if (context.directory.peer_count() + leavers.size() < kMinCopies + (context.leaving ? 0 : 1)) {
+  if (context.directory.peer_count() < kMinCopies + (context.leaving ? 0 : 1)) {
     return fmt::format("a network needs at least {} peers; add one before this peer leaves", kMinCopies);
   }
   const bool has_floor = std::ranges::any_of(replicas.all() | std::views::values, [&](const Replica& replica) {
     return replica.binds(context.self) && replica.config().needs_two_machines();
   });
-  if (has_floor && would_leave_one_machine(context, leavers)) {
+  if (has_floor && would_leave_one_machine(context)) {
     return "the other peers are all on one machine, which would save no write. Add a peer on another machine before "
            "this one leaves. To go on with one machine, restart this peer with --allow-one-machine first";
   }
@@ -134,7 +124,8 @@ Task<std::optional<std::string>> leave(Context& context, Replicas& replicas, Rol
   reconfigurer.review_soon();
   std::set<Range> handed_over;
   std::set<Range> unconfirmed;
-  while (context.now() < deadline && !refusal) {
+  Time could_leave_at = context.now();
+  while (context.now() < deadline && (!refusal || context.now() < could_leave_at + turn_to_stay(context))) {
     const std::vector<Range> needed = ranges_needing(context.self, replicas);
     unconfirmed.insert(needed.begin(), needed.end());
     handed_over.insert(needed.begin(), needed.end());
@@ -146,6 +137,7 @@ Task<std::optional<std::string>> leave(Context& context, Replicas& replicas, Rol
     }
     co_await Sleep(context.clock(), kPollInterval);
     refusal = reason_to_stay(context, replicas);
+    could_leave_at = refusal ? could_leave_at : context.now();
   }
   context.leaving = false;
   context.directory.report_staying();

@@ -172,12 +172,15 @@ void Loads::measure_own() {
   // It holds little for now, but is no newcomer that ranges should move for.
   bool is_returning = is_unproven;
   bool settling = context_.now() < settling_until_;
+  // Its probation begins only as it hears that it was replaced.
+  bool may_be_replaced = false;
   for (const auto& [first, replica] : replicas_.all()) {
     suspended |= replica.place() && !replica.outdated() && replica.me()->suspended;
     if (!replica.holds() || replica.me()->retiring) {
       is_returning |= expects_back(replica);
       continue;
     }
+    may_be_replaced |= !replica.outdated() && replica.without_lease_for(context_.now()) > kLease;
     Load load = of(replica);
     if (replica.me()->role == Role::filling) {
       settling = true;
@@ -198,7 +201,7 @@ void Loads::measure_own() {
   own_.set_slow(suspended || (unreliable && was_slow_));
   own_.set_settling(unreliable || settling);
   const Time back_since = std::max(context_.started_at, unreliable_until_ - unreliable_for_);
-  own_.set_may_return(hopes_to_return() && !suspended && context_.now() >= back_since + kProbations.front());
+  own_.set_may_return(hopes_to_return() && !suspended && !may_be_replaced && context_.now() >= back_since + kProbations.front());
   heard(context_.self.address, own());
 }
 

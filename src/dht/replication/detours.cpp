@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "dht/common_wire.h"
+#include "dht/wire_time.h"
 
 namespace mosaic::dht {
 namespace {
@@ -157,8 +158,8 @@ void Detours::take_detour(Trip& trip, const PeerInfo& go_between) {
   *relay.mutable_to() = to_wire(errand.holder);
   relay.set_method(errand.method.id);
   relay.set_body(body->data(), body->size());
-  relay.set_timeout_ms(options.timeout / 1ms);
-  relay.set_expected_hold_ms(options.expected_hold / 1ms);
+  relay.set_timeout_ms(to_wire_ms(options.timeout));
+  relay.set_expected_hold_ms(to_wire_ms(options.expected_hold));
   const auto on_reply = [this, &trip](std::optional<transport::Reply> reply) {
     if (reply) {
       context_.rpc.retries().earn(1);

@@ -38,7 +38,7 @@ Task<> Gate::watch() {
     }
     if (!level_.stamp().speaks(next())) {
       co_await hand_over_in_turn();
-    } else if (grace_left() == 0s) {
+    } else if (grace_left() == 0s && !co_await awaits_handover()) {
       co_await open_now(runtime_.clock.now());
     }
   }
@@ -61,6 +61,22 @@ Task<> Gate::hand_over_in_turn() {
     next_warning_ = now + kWarningInterval;
     runtime_.log.warn("This peer will soon have to stop. " + need);
   }
+}
+
+Task<bool> Gate::awaits_handover() const {
+  const PeerTable& peers = directory_.peers();
+  const auto began_within = [&](const PeerRow* row, Duration time) {
+    return row != nullptr && row->condition.leaving && row->level < next() && peers.gone_for(*row) < time;
+  };
+  // Routes name no witnesses, whose seats take only seconds.
+  bool awaits =
+      !directory_.list_peers({}, 1, [&](const PeerRow& row) { return began_within(&row, kLookInterval); }).empty();
+  co_await walk_routes(runtime_.clock, directory_.routes(), [&](const RouteRow& row) {
+    awaits |= std::ranges::any_of(directory_.routes().holders(row),
+                                  [&](PeerId id) { return began_within(peers.find(id), kHandoverTime); });
+    return !awaits;
+  });
+  co_return awaits;
 }
 
 std::vector<Directory::ListedPeer> Gate::behind(PeerId from, size_t count) const {

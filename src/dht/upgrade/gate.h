@@ -37,6 +37,8 @@ class Gate {
   Task<> watch();
   Duration most_ready_for() const;
   Task<> hand_over_in_turn();
+  // A holder counts as gone from the start of its handover, which an open level would cut short.
+  Task<bool> awaits_handover() const;
   // The first range with too few live holders that speak the level.
   Task<std::optional<Range>> find_short_range(Level level) const;
 

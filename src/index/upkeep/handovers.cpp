@@ -22,6 +22,8 @@ constexpr size_t kTombstonesForAPosting = 3;
 constexpr size_t kLeastTombstonesHandedOver = 2048;
 // Over all of a peer's handovers. Each takes about 400 KB until it is saved.
 constexpr size_t kMaxChunksInFlight = 24;
+// A range that lacks a whole vocabulary's retirements stores them in turns, since each takes 4 KB meanwhile.
+constexpr size_t kMostStoredAtOnce = 512;
 // Timers fire late and reading takes time. Without making that up, copying falls a third short of its rate.
 constexpr Duration kPacingSlack = 3ms;
 // What a change of first holder makes the next one copy again, at most.
@@ -301,8 +303,8 @@ void Handovers::review() {
   }
   std::erase_if(kept_until_,
                 [this](const auto& kept) { return !dht_.holding(kept.first) || has_retired(store_, kept.first); });
-  if (reminds || dht_.directory().routes().knows_later_era()) {
-    store_retirements();
+  if (reminds || !has_begun_all_ || dht_.directory().routes().knows_later_era()) {
+    has_begun_all_ = store_retirements();
   }
   if (reminds) {
     for (Plan& plan : writer_.stale_plans()) {
@@ -322,7 +324,7 @@ void Handovers::review() {
 }
 
 // A rebuilt range may lack them, and a power cut can take every peer's vocabulary.
-void Handovers::store_retirements() {
+bool Handovers::store_retirements() {
   for (const dht::RangeStatus& held : dht_.status().ranges) {
     if (!dht_.leads(held.range.first)) {
       continue;
@@ -330,6 +332,9 @@ void Handovers::store_retirements() {
     for (const Word word : vocabulary_.retired_between(held.range.first, held.range.last())) {
       const std::vector<const Plan*> plans = vocabulary_.known().plans_of(word);
       if (!plans.empty() && !store_.version_of(word, storage::kEndingName)) {
+        if (running_.size() >= kMostStoredAtOnce) {
+          return false;
+        }
         begin(*plans.front());
       }
       for (const Plan* plan : std::span(plans).first(plans.size() > 1 ? plans.size() : 0)) {
@@ -340,6 +345,7 @@ void Handovers::store_retirements() {
       }
     }
   }
+  return true;
 }
 
 Task<> Handovers::save_rival(dht::Batch entry) {

@@ -47,8 +47,8 @@ class Handovers {
 
   std::optional<std::string> guard(const dht::Entry& entry);
   Task<> run(Word word);
-  // Those that this peer knows of the words that it leads.
-  void store_retirements();
+  // Those that this peer knows of the words that it leads. False if some must wait for a later call.
+  bool store_retirements();
   Task<> save_rival(dht::Batch entry);
   // Offers a plan to the first holder again. That lacks it if the proposal reached only some holders, or if `recover`
   // has rebuilt the word, and then this brings what lies at the successors back within reach.
@@ -87,6 +87,8 @@ class Handovers {
   std::vector<Promise<>> awaiting_room_;
   Time next_turn_{};
   Time next_reminder_{};
+  // The last result of `store_retirements`.
+  bool has_begun_all_ = true;
   uint64_t postings_copied_ = 0;
   TaskScope scope_;
 };

@@ -2,6 +2,7 @@
 
 #include "dht/directory/directory.h"
 #include "dht/reads/reads.h"
+#include "dht/wire_time.h"
 #include "search/records/holder_call.h"
 #include "search/records/write_failures.h"
 
@@ -50,7 +51,7 @@ Task<Outcome<Absorbed>> Absorber::absorb(CopiedItem item, Time deadline, Absorbi
                         .expected_hold = kUsualTry,
                         .deadline = deadline};
   const auto question = [&request](Duration time_limit) -> const wire::AbsorbRequest& {
-    request.set_time_limit_ms(static_cast<uint32_t>(time_limit / 1ms));
+    request.set_time_limit_ms(dht::to_wire_ms(time_limit));
     return request;
   };
   const auto reply = co_await call_holder<wire::AbsorbReply>(&runtime_, &rpc_, &dht_.directory(), call, question);

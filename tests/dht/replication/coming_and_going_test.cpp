@@ -139,6 +139,32 @@ TEST(Founding, WaitsForPeersThatAnswer) {
   network.put_many(20);
 }
 
+TEST(Founding, OfALargeNetworkLeavesOutAFewThatTheFounderCannotReach) {
+  TestNetwork network(0);
+  TestPeer& founder = network.add(140);
+  while (network.peers.size() < 140) {
+    network.add();
+  }
+  network.world.fabric().partition({founder.host.address()},
+                                   {network.peers[50].host.address(), network.peers[90].host.address()});
+  network.settle(2min);
+}
+
+TEST(Founding, OfALargeNetworkWaitsOnlyAMinuteForTheLastFew) {
+  TestNetwork network(0);
+  TestPeer& founder = network.add(140);
+  while (network.peers.size() < 137) {
+    network.add();
+  }
+  network.world.run_for(90s);
+  EXPECT_FALSE(founder.dht().directory().has_routes());
+  network.add();
+  network.world.run_for(55s);
+  EXPECT_FALSE(founder.dht().directory().has_routes());
+  network.settle(30s);
+  network.put_many(20);
+}
+
 TEST(Founding, WaitsForAFarContactThatMayHaveANetwork) {
   TestNetwork network(4);
   network.put_many(20);

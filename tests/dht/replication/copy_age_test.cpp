@@ -77,5 +77,16 @@ TEST_F(CopyAge, IsNotShortenedByAClockThatHasLongRunFast) {
   EXPECT_FALSE(is_kept_after_restoring(0s));
 }
 
+TEST(StaleCopies, AreKeptIfTheNetworksClockWentOnWithoutAnyHolder) {
+  TestNetwork network(5);
+  network.put_many(100);
+  const std::vector<TestPeer*> holders = network.holders(network.saved.begin()->first);
+  std::ranges::for_each(holders, &TestPeer::kill);
+  network.world.run_for(2 * kDeletionsKeptFor);
+  std::ranges::for_each(holders, &TestPeer::start);
+  network.settle(120s);
+  network.expect_nothing_lost();
+}
+
 }  // namespace
 }  // namespace mosaic::dht::testing

@@ -81,21 +81,32 @@ TEST_F(Searching, AStalledSpareCoreHoldsNoRequestPastItsDeadline) {
   EXPECT_GT(incomplete, 0);
 }
 
-TEST_F(Searching, TheWaitAtAFullDoorCountsAgainstTheTimeLimit) {
+class FullDoor : public Searching {
+ protected:
+  // With four, the asker would hold everything itself.
+  FullDoor() : Searching(12) {}
+};
+
+TEST_F(FullDoor, CountsAgainstTheTimeLimit) {
+  // Just after a refusal the door lets nobody wait.
+  constexpr Duration kTimeToForgetARefusal = 10s;
   std::vector<dht::Ticket> running;
   while (dht::Ticket ticket = simulation.world.run(node(2).dht().admission().admit_search())) {
     running.push_back(std::move(ticket));
   }
-  simulation.world.run_for(1s);
+  simulation.world.run_for(kTimeToForgetARefusal);
   Clock& clock = simulation.cluster.peer(2).host.clock();
   Time began = clock.now();
   EXPECT_EQ(ask(original, {.time_limit = 30ms}).failure().kind, Kind::busy);
+  EXPECT_GT(clock.now() - began, 20ms);
   EXPECT_LT(clock.now() - began, 35ms);
 
   // The door opens late, and then no other peer answers.
-  simulation.world.run_for(1s);
-  for (const size_t other : {0, 1, 3}) {
-    simulation.cluster.peer(other).host.clock().pause();
+  simulation.world.run_for(kTimeToForgetARefusal);
+  for (Peer& other : simulation.cluster.peers()) {
+    if (other.number != 2) {
+      other.host.clock().pause();
+    }
   }
   TaskScope opening;
   opening.spawn([](Clock* own, std::vector<dht::Ticket> /*held*/) -> Task<> { co_await Sleep(*own, 150ms); }(

@@ -26,6 +26,7 @@ class VoteRules : public PuppetStage {
             vote.set_granted(!asked.has_value());
             if (asked.has_value()) {
               proposed = asked.value();
+              asked_to_wait = asked.wait_ms() * 1ms;
               resigned.assign(asked.resigned().begin(), asked.resigned().end());
             } else if (accepted_earlier) {
               *vote.mutable_accepted_ballot() = to_wire(Ballot{.round = 1});
@@ -48,6 +49,7 @@ class VoteRules : public PuppetStage {
 
   std::optional<wire::Successors> proposed;
   std::vector<uint64_t> resigned;
+  Duration asked_to_wait{};
   Duration vote_time{};
 };
 
@@ -109,6 +111,16 @@ TEST_F(VoteRules, VoterThatHasAcceptedFinishesAnAbandonedProposal) {
   script_voters(accepted);
   ASSERT_TRUE(proposes());
   EXPECT_EQ(from_wire(proposed->configs(0)), accepted);
+}
+
+TEST_F(VoteRules, ProposerThatEndsNoLeaseAsksForNoWaitHoweverSlowlyItRuns) {
+  const Config current = config(1, kVoters - 1);
+  const Config accepted = successor_without(current, puppets.back().info);
+  ASSERT_TRUE(propose(proposal(current, 1, accepted)).granted());
+  script_voters(accepted);
+  host.clock().set_cost_of_reading(1ms);
+  ASSERT_TRUE(proposes());
+  EXPECT_EQ(asked_to_wait, 0ms);
 }
 
 TEST_F(VoteRules, HolderIsDroppedOnlyWhenAMajorityHasStoppedHearingIt) {

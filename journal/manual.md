@@ -1,0 +1,42 @@
+# A manual that can be read through
+
+Some or all of the code behind this entry was [left out](left-out-after-0.5.0.md).
+
+**The problem.** At f5658c8b, `docs` had 52,000 words with the formats, and nothing told a page to read from one to look up. A founder needed five pages, and the backup was under "Monitoring".
+Six pages on the internals restated the code's conditions, with their thresholds. Each fix had added a sentence, and a changed constant made a page wrong unnoticed.
+
+**The rule.** A number stays if a user acts on it, or if a promise depends on it. The share at which a disk stops taking postings stays. The gaps between hedges live in the code alone.
+Each mechanism keeps one paragraph with its reason, and the journal has the rest.
+
+| words, by `wc -w` | before | after |
+| --- | --- | --- |
+| README | 974 | 663 |
+| pages to read through | none set apart | 9,200, in 4 |
+| all pages but the formats, the figures and the known issues | 34,000, in 25 | 24,300, in 19 |
+| the changelog of 0.5.0 | 2,359 | 1,665 |
+
+**What did not shrink.** The guarantees were planned at 1,000 words and have about 1,600. Every further cut would have dropped an exception, and so promised more than the code keeps.
+The HTTP reference lost only a tenth, since programs rely on each of its conditions. The formats were left as they were.
+
+**What following it showed.** A script gave the manual's commands to real peers on loopback, and another followed the changelog from 96fc6b6. The service, the container and routers were not tried. Five statements were wrong or incomplete:
+
+- The `curl` example had no token at a peer that was started by hand.
+- "Recover, and then restore" fails with fewer than three survivors. Peers must be added first.
+- A peer whose folder is turned away was said to exit. One that may be of the real network keeps running, and says why in its health.
+- A file in doubt under `--replace` is still published, beside the old listing.
+- Publishing a removed file again keeps `--bring-back` from restoring its texts. The restore must come first.
+
+A model then followed the manual as a fresh reader, and needed nothing else. It named six gaps in Operating, on keys, ports and what a backup holds, which are closed.
+
+**Terms.** These had two meanings:
+
+| word | in the docs it now means | the other is now |
+| --- | --- | --- |
+| era | a range's time between recoveries | a series of sequence numbers, also in the code |
+| level | a state of the formats | pressure; a pyramid's sizes |
+| client | a peer that holds nothing | a caller; the Python library |
+| probe | a datagram that tests a line | the entry by which a writer asks for a version |
+| recovery | what `mosaic recover` does | the settling of a simulated network |
+
+Some keep two, because commands, messages or formats that are released use both: a range's *copy* and the verdict `copy`, a folder's *sync* and a disk's, and a ring's *key* and a publisher's.
+*Note*, *manifest* and *trial* have a second meaning in the formats alone.
