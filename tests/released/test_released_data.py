@@ -3,6 +3,7 @@
 import json
 import subprocess
 import tarfile
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
@@ -14,9 +15,9 @@ from mosaic_client import Client
 REMOVED = {*REMOVED_IN_FILES, *REMOVED_IN_LOG}
 
 
-@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0", "0.4.0", "9d7d5af", "96fc6b6"])
-def network(request, tmp_path):
-    with tarfile.open(Path(__file__).with_name(f"{request.param}.tar.xz")) as packed:
+@contextmanager
+def released_network(archive, tmp_path):
+    with tarfile.open(archive) as packed:
         packed.extractall(tmp_path)
     cluster = json.loads((tmp_path / "cluster.json").read_text())
     # The ports of that day may be taken, so the peers move to some that a new network finds free.
@@ -29,6 +30,12 @@ def network(request, tmp_path):
         yield Network(tmp_path)
     finally:
         mosaic("cluster", "down", "--dir", tmp_path, check=False)
+
+
+@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0", "0.4.0", "9d7d5af", "96fc6b6", "f5658c8b"])
+def network(request, tmp_path):
+    with released_network(Path(__file__).with_name(f"{request.param}.tar.xz"), tmp_path) as network:
+        yield network
 
 
 def assert_whole(network, ids):
