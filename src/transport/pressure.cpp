@@ -21,6 +21,8 @@ constexpr Duration kSignsHold = 500ms;
 
 // Steps a second for each step of excess. It is slow, since a publish does most of its work a second or two later.
 constexpr double kPublishGain = 0.4;
+// Among few peers no hub holds that work back, so short queues mean that the overload is over.
+constexpr double kPublishGainAfterOverloadOfFew = 1.4;
 constexpr double kMostOnPublishes = 5;
 // Empty queues may only mean that this work is still to come.
 constexpr double kTrustInALull = 0.5;
@@ -75,7 +77,9 @@ double Pressure::on_publishes(Lasting lasting, Duration queue) const {
 
 Pressure::Lasting Pressure::after(Lasting before, Signs signs, Duration length) const {
   const double seconds = Seconds(length).count();
-  const double publishes = before.on_publishes + (kPublishGain * excess(signs.queue, bearable_) * seconds);
+  const double over = excess(signs.queue, bearable_);
+  const double gain = over < 0 && static_cast<double>(peers_) <= kFewPeers ? kPublishGainAfterOverloadOfFew : kPublishGain;
+  const double publishes = before.on_publishes + (gain * over * seconds);
   const bool is_pressed =
       on_publishes({.on_publishes = publishes}, signs.queue) > 0 || signs.queue > queue_for(peers_, kShortestNotable);
   const double background =

@@ -97,6 +97,13 @@ TEST_F(PressureTest, SearchesAllPassAsSoonAsAFloodEnds) {
   EXPECT_NEAR(bear({.lookups = 60}, 2s), 60, 1);
 }
 
+TEST_F(PressureTest, AmongFewPeersSoDoPublishesWithinFiveSecondsOfTheUsualLoad) {
+  flood();
+  ASSERT_GT(pressure.on_publishes(), 4);
+  bear({.queue = 10ms, .lookups = 50}, 5s);
+  EXPECT_EQ(pressure.on_publishes(), 0);
+}
+
 TEST_F(PressureTest, AFloodThatComesBackIsShedBeforeAnyQueueShows) {
   flood();
   bear({.lookups = 30}, 10s);

@@ -175,15 +175,25 @@ void Confirmer::hear(Round& round, transport::Contact voter, const std::vector<E
   }
   unanswered_since_.erase(reply.from);
   replicas_.adopt(answered.newer());
+  // The voter was asked after the questions of all earlier rounds had come. So under load a lost message costs no
+  // repeat.
+  std::vector<Round*> served;
+  for (auto earlier = under_way_.begin(); served.empty() || served.back() != &round; ++earlier) {
+    served.push_back(&*earlier);
+  }
   for (int i = 0; i < answered.verdicts_size(); ++i) {
     const Replica* replica = replicas_.at(claims[i].first, claims[i].second);
     if (answered.verdicts(i) == wire::GRANTED && reply.from == voter.incarnation) {
-      round.vouched[claims[i]].insert(reply.from);
+      for (Round* one : served) {
+        one->vouched[claims[i]].insert(reply.from);
+      }
     } else if (answered.verdicts(i) == wire::BEHIND && replica != nullptr) {
       replicas_.teach(voter, *replica);
     }
   }
-  release_waiters(round, false);
+  for (Round* one : served) {
+    release_waiters(*one, false);
+  }
 }
 
 void Confirmer::release_waiters(Round& round, bool give_up) {

@@ -22,6 +22,13 @@ constexpr Duration kQueueForOneSearch = 500ms;
 // So many may always run at one peer, and at all together, though each peer may run one.
 constexpr size_t kFewSearches = 4;
 constexpr size_t kFewAtAllPeers = 128;
+// A full line need not show as congestion, if it is full all the time or at few peers. So a peer is swamped if a search
+// has taken this long while others were refused. For as long as it refuses more, it keeps to those few.
+constexpr Duration kSlowSearch = 1s;
+constexpr Duration kSwampedFor = 3s;
+// Floods come back, and even those few fill the lines if all peers begin them at once.
+constexpr Duration kWaryFor = 30s;
+constexpr size_t kSurgeOfAWaryPeer = 1;
 // The start of a flood looks like a stall, so for this long searches wait and see.
 constexpr Duration kLongestSearchWait = 200ms;
 constexpr Duration kSearchRetry = 10ms;
@@ -90,11 +97,19 @@ bool Admission::has_room_for_search(double client_share) const {
   if (running < few) {
     return true;
   }
+  if (clock_.now() < swamped_at_ + kSwampedFor && is_refusing_searches(client_share)) {
+    return false;
+  }
   // A flood fills a line long before the congestion shows it. A late round trip alone may mean a longer path.
   const bool suspects_flood = is_surge(few) || rpc_.pressure().on_publishes() > 0;
   const Duration queue =
       std::max({rpc_.congestion(), rpc_.queue_delay(), suspects_flood ? rpc_.latest_path_excess() : 0us});
   return queue * running < kQueueForOneSearch;
+}
+
+bool Admission::is_wary_of_search(double client_share) const {
+  return clock_.now() < swamped_at_ + kWaryFor && part_of(searches_, client_share) > kSurgeOfAWaryPeer &&
+         is_surge(kSurgeOfAWaryPeer);
 }
 
 bool Admission::fills_upload(size_t requests, uint64_t bytes_per_second_each) const {
@@ -123,8 +138,17 @@ Task<Ticket> Admission::admit_search(Time deadline, double client_share) {
   }
   const double lot = draw_lot(client_share);
   const Time give_up = std::min(deadline, clock_.now() + kLongestSearchWait);
-  while (lot < pressure_on_searches() || !has_room_for_search(client_share)) {
+  const Ticket waiting = Ticket::counted_in(waiting_searches_);
+  for (;;) {
+    const bool has_room = lot >= pressure_on_searches() && has_room_for_search(client_share);
+    if (has_room && !is_wary_of_search(client_share)) {
+      break;
+    }
     if (clock_.now() >= give_up || is_refusing_searches(client_share) || rpc_.pressure().has_lasted()) {
+      // A few that nobody has joined have met by chance.
+      if (has_room && waiting_searches_ <= kFewSearches && !is_refusing_searches(client_share)) {
+        break;
+      }
       ++counters_.searches_refused;
       search_refused_at_ = clock_.now();
       share_of_refused_client_ = client_share;
@@ -134,7 +158,12 @@ Task<Ticket> Admission::admit_search(Time deadline, double client_share) {
   }
   ++counters_.searches_admitted;
   before_searches_change();
-  co_return Ticket::counted_in(searches_, [this] { before_searches_change(); });
+  co_return Ticket::counted_in(searches_, [this, admitted_at = searches_changed_at_] {
+    before_searches_change();
+    if (searches_changed_at_ > admitted_at + kSlowSearch && search_refused_at_ > admitted_at) {
+      swamped_at_ = searches_changed_at_;
+    }
+  });
 }
 
 bool Admission::has_room_for_write(double client_share, Duration waited_in_calm) const {

@@ -49,6 +49,7 @@ class Admission {
   double draw_lot(double client_share);
   double pressure_on_searches() const;
   bool has_room_for_search(double client_share) const;
+  bool is_wary_of_search(double client_share) const;
   bool has_room_for_write(double client_share, Duration waited_in_calm) const;
   bool is_refusing_searches(double client_share) const;
   // How many have lately been running, on average over time. So a steady load becomes usual, in batches or not.
@@ -66,6 +67,8 @@ class Admission {
   size_t searches_ = 0;
   double usual_before_change_ = 0;
   Time searches_changed_at_{};
+  size_t waiting_searches_ = 0;
+  Time swamped_at_ = Time::min();
   size_t writes_ = 0;
   Time search_refused_at_ = Time::min();
   double share_of_refused_client_ = 1;

@@ -228,12 +228,15 @@ class ConfirmationRules : public LeaseRules {
     return ask<wire::ConfirmationReply>(puppets[0], method::kConfirm, question).verdicts(0) == wire::GRANTED;
   }
 
-  void script_vouching(Puppet& puppet) {
-    script<wire::Confirmation>(puppet, method::kConfirm, [this](const wire::Confirmation&) {
-      wire::ConfirmationReply reply;
-      reply.add_verdicts(vouching ? wire::GRANTED : wire::REFUSED);
-      return reply;
-    });
+  void script_vouching(Puppet& puppet, Duration delay = {}) {
+    script<wire::Confirmation>(
+        puppet, method::kConfirm,
+        [this](const wire::Confirmation&) {
+          wire::ConfirmationReply reply;
+          reply.add_verdicts(vouching ? wire::GRANTED : wire::REFUSED);
+          return reply;
+        },
+        delay);
   }
 
   // Whether the real peer answers a question to the service, whatever it says.
@@ -266,6 +269,36 @@ TEST_F(ConfirmationRules, EachLookupAndReadOfARecordOrCatalogueNeedsAMajorityBes
   EXPECT_TRUE(answers(index::kLookupService));
   vouching = false;
   EXPECT_FALSE(answers(kRecords));
+}
+
+TEST_F(ConfirmationRules, AVotersAnswerServesEarlierQuestionsButNoLaterOne) {
+  announce(config(1, 1));
+  script_promises(3);
+  world.run_for(5s);
+  for (Puppet& puppet : puppets) {
+    script_vouching(puppet, 200ms);
+  }
+  std::string request;
+  pack_question(request, {index::kLookupService, {kKey, {}}});
+  for (const bool at_first : {false, true}) {
+    size_t answered = 0;
+    const auto ask_holder = [&] {
+      return puppets[0].rpc.start(
+          node->dht().self().contact(), kReadMethod, request, {.timeout = 5s, .resend = false}, [&](const auto& reply) {
+            answered += ReplyReader(reply.value().body).next().verdict == Verdict::answered ? 1 : 0;
+          });
+    };
+    vouching = at_first;
+    const auto earlier = ask_holder();
+    world.run_for(70ms);
+    vouching = !at_first;
+    const auto later = ask_holder();
+    // Too short for the earlier round to ask again.
+    world.run_for(2ms);
+    vouching = false;
+    world.run_for(3s);
+    EXPECT_EQ(answered, at_first ? 1 : 2);
+  }
 }
 
 TEST_F(ConfirmationRules, VoterVouchesOnlyForItsOwnEpochAndUntilItAccepts) {
