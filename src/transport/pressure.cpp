@@ -78,7 +78,8 @@ double Pressure::on_publishes(Lasting lasting, Duration queue) const {
 Pressure::Lasting Pressure::after(Lasting before, Signs signs, Duration length) const {
   const double seconds = Seconds(length).count();
   const double over = excess(signs.queue, bearable_);
-  const double gain = over < 0 && static_cast<double>(peers_) <= kFewPeers ? kPublishGainAfterOverloadOfFew : kPublishGain;
+  const double gain =
+      over < 0 && static_cast<double>(peers_) <= kFewPeers ? kPublishGainAfterOverloadOfFew : kPublishGain;
   const double publishes = before.on_publishes + (gain * over * seconds);
   const bool is_pressed =
       on_publishes({.on_publishes = publishes}, signs.queue) > 0 || signs.queue > queue_for(peers_, kShortestNotable);

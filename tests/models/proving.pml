@@ -5,7 +5,7 @@
  * vouching.pml, any other passes only a lease that was still running. The holder may be dropped at any time, and later
  * admitted anew. It always believes its lease. confirming.pml shows that it is confirmed only while it is not dropped.
  *
- * The asker knows how many machines and regions there are. RecentQuorum keeps rumours from changing that. */
+ * The asker may be anywhere, and needs to know nothing of the machines that it does not hear. */
 
 /* -DBROKEN=RULE leaves a rule out. */
 mtype = {NONE, NOTES_AFTER_THE_START, NOTES_AFTER_A_HANDOVER, ENOUGH_MACHINES, MACHINES_NOT_PEERS, A_FAR_CLOCK,
@@ -14,7 +14,7 @@ mtype = {NONE, NOTES_AFTER_THE_START, NOTES_AFTER_A_HANDOVER, ENOUGH_MACHINES, M
 #define BROKEN NONE
 #endif
 
-/* The first NEAR are in the asker's region. */
+/* The first NEAR are one region, and the rest another. */
 #define MACHINES 6
 #define NEAR 4
 #define MOST_FROZEN 3
@@ -32,7 +32,8 @@ bool list_is_deleted;
 bool has_answered, answer_is_wrong, is_rechecked;
 
 #define HAS(set) (set & (1 << machine))
-#define IS_PROVEN (passes > MOST_FROZEN - (BROKEN == ENOUGH_MACHINES) && (passed_by > NEAR_ONES || BROKEN == A_FAR_CLOCK))
+#define SPANS_REGIONS (passed_by > NEAR_ONES && (passed_by & NEAR_ONES))
+#define IS_PROVEN (passes > MOST_FROZEN - (BROKEN == ENOUGH_MACHINES) && (SPANS_REGIONS || BROKEN == A_FAR_CLOCK))
 
 init {
   byte machine, count;

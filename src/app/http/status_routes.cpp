@@ -184,7 +184,7 @@ void add_network_metrics(Metrics& metrics, search::Node& node) {
   metrics.add("mosaic_read_messages_total", "Messages that carried its reads.", reads.messages);
   metrics.add("mosaic_hedge_messages_total", "Messages sent because a holder was late.", reads.hedge_messages);
   metrics.add("mosaic_proofs_total", "Searches whose reads had to be shown to be current.", reads.proofs);
-  metrics.add("mosaic_proofs_confirmed_total", "Those that waited for a holder's voters.",
+  metrics.add("mosaic_proofs_confirmed_total", "Those whose lookups waited for a holder's voters.",
               reads.proofs_with_confirmations);
   metrics.add("mosaic_proofs_failed_total", "Those that were repeated, or ran out of time.", reads.failed_proofs);
   metrics.add("mosaic_redirects_total", "Reads that went by a stale route.", reads.redirects);

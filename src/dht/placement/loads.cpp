@@ -201,7 +201,8 @@ void Loads::measure_own() {
   own_.set_slow(suspended || (unreliable && was_slow_));
   own_.set_settling(unreliable || settling);
   const Time back_since = std::max(context_.started_at, unreliable_until_ - unreliable_for_);
-  own_.set_may_return(hopes_to_return() && !suspended && !may_be_replaced && context_.now() >= back_since + kProbations.front());
+  own_.set_may_return(hopes_to_return() && !suspended && !may_be_replaced &&
+                      context_.now() >= back_since + kProbations.front());
   heard(context_.self.address, own());
 }
 

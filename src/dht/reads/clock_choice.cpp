@@ -11,7 +11,8 @@ namespace {
 
 constexpr size_t kPeersConsidered = 32;
 constexpr size_t kFarPeersConsidered = 8;
-// One in twenty peers is far, at least.
+// Fewer peers in other regions would be a central server.
+constexpr size_t kPeersForEachFarOne = 20;
 constexpr size_t kMostRowsDrawn = 256;
 constexpr Duration kShortestPause = 100ms;
 constexpr Duration kLongestPause = 10s;
@@ -19,10 +20,11 @@ constexpr Duration kComparisonInterval = 1s;
 // Two rounds, each with a confirmation.
 constexpr int kRoundTripsWhenConfirming = 4;
 constexpr Duration kNotableWait = 5ms;
+constexpr Duration kUsualTimeToConfirm = 200ms;
 
 }  // namespace
 
-// A directory that has only begun to fill knows too few machines.
+// A new run has yet to read the keepers' clocks.
 ClockChoice::ClockChoice(Runtime& runtime, const transport::Rpc& rpc, const Directory& directory,
                          const ReplicaView& replicas, LatencyModel& latency)
     : runtime_(runtime),
@@ -30,28 +32,41 @@ ClockChoice::ClockChoice(Runtime& runtime, const transport::Rpc& rpc, const Dire
       peers_(directory.peers()),
       replicas_(replicas),
       latency_(latency),
-      quorum_(runtime.clock, directory),
       confirm_until_(runtime.clock.now() + KeeperTime::kReach) {}
 
 bool ClockChoice::are_clocks_worth_asking() {
   const Time now = runtime_.clock.now();
   if (now >= std::max(compare_at_, confirm_until_)) {
     compare_at_ = now + kComparisonInterval;
-    confirm_until_ = are_voters_much_nearer() ? compare_at_ : confirm_until_;
+    own_time_to_confirm_ = replicas_.time_to_confirm();
+    confirm_until_ = !has_quorum() || are_voters_much_nearer() ? compare_at_ : confirm_until_;
   }
   return now >= confirm_until_;
 }
 
+Duration ClockChoice::time_to_confirm() const { return own_time_to_confirm_.value_or(kUsualTimeToConfirm); }
+
+bool ClockChoice::is_far(const PeerInfo& peer) const {
+  return peer.region != peers_.self().region && peer.region != ClockQuorum::kNoRegion;
+}
+
+bool ClockChoice::has_quorum() const {
+  const uint32_t own_region = peers_.self().region;
+  const size_t unlabelled = peers_.count_in_region(ClockQuorum::kNoRegion);
+  const size_t near = own_region == ClockQuorum::kNoRegion ? 0 : peers_.count_in_region(own_region);
+  return peers_.machine_count() >= ClockQuorum::kLeastMachines &&
+         peers_.region_count() >= ClockQuorum::kLeastRegions + (unlabelled > 0 ? 1 : 0) &&
+         (peers_.count() - unlabelled - near) * kPeersForEachFarOne >= peers_.count();
+}
+
 // As with one large machine and a distant small one. Among teams, confirmations cost too many messages however near.
 bool ClockChoice::are_voters_much_nearer() const {
-  const std::optional<Duration> confirming =
-      peers_.count() < kLeastPeersForTeams ? replicas_.time_to_confirm() : std::nullopt;
-  if (!confirming) {
+  if (!own_time_to_confirm_ || peers_.count() >= kLeastPeersForTeams) {
     return false;
   }
-  ClockQuorum in_time = quorum();
+  ClockQuorum in_time;
   for (const PeerInfo& peer : peers_.near({}, peers_.count())) {
-    if (rpc_.round_trip(peer.address).value_or(0s) < (kRoundTripsWhenConfirming * *confirming) + kNotableWait) {
+    if (rpc_.round_trip(peer.address).value_or(0s) < (kRoundTripsWhenConfirming * time_to_confirm()) + kNotableWait) {
       in_time.count(peer);
     }
   }
@@ -85,7 +100,7 @@ std::vector<PeerInfo> ClockChoice::far_clocks() {
   far.reserve(kFarPeersConsidered);
   for (size_t drawn = 0; drawn < kMostRowsDrawn && far.size() < kFarPeersConsidered; ++drawn) {
     const PeerRow& row = peers_.rows().at(runtime_.random.below(peers_.rows().size()));
-    if (row.alive() && !row.is_out() && row.info.region != peers_.self().region) {
+    if (row.alive() && !row.is_out() && is_far(row.info)) {
       far.push_back(row.info);
     }
   }

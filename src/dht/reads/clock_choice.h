@@ -1,12 +1,13 @@
-// Whether this peer's next search should rest on leases, and whom it asks for the time besides its holders. All but the
-// quorum only decides what a search costs.
+// Whether this peer's next search should rest on leases, and whom it asks for the time besides its holders. It only
+// decides what a search costs.
 #pragma once
 
 #include <vector>
 
+#include "dht/directory/peer_table.h"
+#include "dht/reads/clock_quorum.h"
 #include "dht/reads/latency_model.h"
 #include "dht/reads/reads.h"
-#include "dht/reads/recent_quorum.h"
 #include "dht/reads/timekeeping.h"
 
 namespace mosaic::dht {
@@ -16,12 +17,13 @@ class ClockChoice {
   ClockChoice(Runtime& runtime, const transport::Rpc& rpc, const Directory& directory, const ReplicaView& replicas,
               LatencyModel& latency);
 
-  ClockQuorum quorum() const { return quorum_.get(); }
-
-  // False if confirmations would be quicker than the clocks, or clocks have lately been short.
+  // False if the network has no quorum of clocks, confirmations would be quicker, or clocks have lately been short.
   bool are_clocks_worth_asking();
   // A proof has not got its clocks in time.
   void note_shortage();
+
+  // About how long a holder waits for its voters, where clocks are worth asking.
+  Duration time_to_confirm() const;
 
   // Two, so that one lost datagram or region costs nothing.
   std::vector<PeerInfo> far_clocks();
@@ -31,6 +33,8 @@ class ClockChoice {
  private:
   // The quickest first.
   std::vector<PeerInfo> by_latency(std::vector<PeerInfo> peers);
+  bool has_quorum() const;
+  bool is_far(const PeerInfo& peer) const;
   bool are_voters_much_nearer() const;
 
   Runtime& runtime_;
@@ -38,7 +42,8 @@ class ClockChoice {
   const PeerTable& peers_;
   const ReplicaView& replicas_;
   LatencyModel& latency_;
-  RecentQuorum quorum_;
+  // Nothing at a peer that holds no range.
+  std::optional<Duration> own_time_to_confirm_;
   Time confirm_until_;
   Time compare_at_;
   Time short_at_;

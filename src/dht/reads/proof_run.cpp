@@ -51,9 +51,7 @@ void ProofRun::begin() {
   }
 }
 
-void ProofRun::begin_stage() {
-  stages_.push_back({.wanted = context_.clocks.quorum(), .handovers = context_.handovers.count()});
-}
+void ProofRun::begin_stage() { stages_.push_back({.handovers = context_.handovers.count()}); }
 
 void ProofRun::expect_read_of(Key key) { needs_stage_ |= context_.handovers.has_since(key, stages_.back().handovers); }
 
@@ -87,7 +85,7 @@ ProofRun::StageNumber ProofRun::prepare_to_ask(std::span<const PeerInfo> holders
 }
 
 void ProofRun::ask_far_clocks() {
-  if (stages_.back().expected.lacks_far_clock()) {
+  if (!std::exchange(stages_.back().has_asked_far, true)) {
     const SendTogether together(context_.network);
     for (const PeerInfo& peer : context_.clocks.far_clocks()) {
       ask_for_time(peer);
@@ -124,11 +122,8 @@ void ProofRun::ask_for_time(const PeerInfo& peer) {
 
 void ProofRun::hear(StageNumber stage, const PeerInfo& peer, Incarnation replier, const TimeNote& note,
                     std::span<const Key> keys) {
-  // Another run may be on another machine. And where every machine is needed, one that is not listed stands in for
-  // none.
-  const Directory& directory = context_.directory;
-  const bool counts = replier == peer.incarnation &&
-                      (directory.peers().machine_count() >= ClockQuorum::kLeastMachines || !directory.is_gone(peer.id));
+  // Another run may be on another machine.
+  const bool counts = replier == peer.incarnation;
   const bool is_unproven = note.admissions && !keys.empty();
   heard_.push_back({stage, peer, note, context_.clock.now(), counts, is_unproven, static_cast<uint32_t>(keys_.size()),
                     static_cast<uint32_t>(keys.size())});

@@ -39,9 +39,10 @@ class ProofRun : public std::enable_shared_from_this<ProofRun> {
  private:
   struct Stage {
     // With nobody counted.
-    ClockQuorum wanted;
+    ClockQuorum wanted{};
     // With those that were asked.
-    ClockQuorum expected = wanted;
+    ClockQuorum expected{};
+    bool has_asked_far = false;
     // RecentHandovers::count as it began.
     uint64_t handovers = 0;
     std::optional<Time> asked_holders_at{};

@@ -9,9 +9,9 @@ namespace mosaic::dht {
 class ProofRun;
 class Reads;
 
-// Spares one request's reads their confirmations. Holders answer at once by their leases, and this shows afterwards
-// that those were still running when it was made. It is right if one of the machines that it counts has had a running
-// clock for KeeperTime::kMemory. See docs/proofs.md. It must not outlive the Reads.
+// Spares one request's reads their confirmations, if their service `may_be_proven`. Holders answer at once by their
+// leases, and this shows afterwards that those were still running when it was made. It is right if one of the machines
+// that it counts has had a running clock for KeeperTime::kMemory. See docs/proofs.md. It must not outlive the Reads.
 class ReadProof {
  public:
   // Make it as soon as the request has begun, and no sooner. It asks another region for the time.

@@ -103,6 +103,8 @@ class ReadRun : public std::enable_shared_from_this<ReadRun> {
     bool is_paid = false;
     // Only if its answers may rest on leases.
     std::optional<ProofRun::StageNumber> stage{};
+    // It waits for voters while others rest on leases, so its time says nothing of its holder's.
+    bool is_confirmed_apart = false;
   };
 
   ServiceQuestion question_of(const Read& read, const Attempt& attempt) const;
@@ -115,6 +117,7 @@ class ReadRun : public std::enable_shared_from_this<ReadRun> {
   bool is_hopeless(const Read& read) const;
   void note_unable(Read& read, PeerId holder) const;
   void end_if_hopeless(uint32_t read);
+  bool takes_leases() const { return proof_ && proof_->takes_leases(); }
   void dispatch();
   uint32_t open_attempt(std::optional<PeerInfo> holder, std::span<const uint32_t> reads);
   // A near holder that is late has probably only lost a datagram, so it is asked again beside a far one.

@@ -48,9 +48,10 @@ struct ReadService {
   // Optional. Counts an answered question as demand, and says whether it is a reason to move the range. A hedge repeats
   // a question that was counted elsewhere, and never comes here.
   std::function<bool(const Question&)> count{};
-  // Its answers must not rest on the holder's clock. Unless the asker has a ReadProof, the holder first asks the
-  // voters, which takes one more round trip.
+  // Its answers must not rest on the holder's clock. The holder first asks the voters, which takes one more round trip.
   bool must_be_confirmed = false;
+  // An asker's ReadProof may stand in for that. Leave it off wherever an answer must be right whichever clocks stop.
+  bool may_be_proven = false;
 };
 
 struct HolderAnswer {

@@ -1,4 +1,4 @@
-// Searches across regions take one far round trip, whatever happens to a datagram or a keeper.
+// Proofs take one far round trip, whatever happens to a datagram or a keeper.
 #include "tests/dht/replication/searched_network.h"
 
 namespace mosaic::dht::testing {
@@ -7,7 +7,7 @@ namespace {
 constexpr double kSearchesPerSecond = 25;
 
 TEST(ProofCosts, ALostDatagramCostsNoSecondFarRoundTrip) {
-  SearchedNetwork network({.peers = 48});
+  SearchedNetwork network({.peers = 48, .confirms_records = false});
   network.search_for(10s, kSearchesPerSecond);
   network.set_loss(0.001);
   const SearchedNetwork::Spell lossy = network.search_for(40s, kSearchesPerSecond);

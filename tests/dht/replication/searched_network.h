@@ -16,6 +16,8 @@ class SearchedNetwork {
     size_t regions = 3;
     uint64_t seed = 1;
     bool always_confirm = false;
+    // As a search does. Without it, the waits are those of the proof.
+    bool confirms_records = true;
   };
   struct Spell {
     Duration percentile(size_t percent) const { return waits.empty() ? 0s : waits[waits.size() * percent / 100]; }
@@ -61,7 +63,8 @@ class SearchedNetwork {
     for (const auto& [service, bytes] : {std::pair(kLookup, kLookupBytes), std::pair(kRecord, kRecordBytes)}) {
       peer.dht().reads().serve(service,
                                {.answer = [bytes](Key, std::string_view, std::string& out) { out.append(bytes, '.'); },
-                                .must_be_confirmed = true});
+                                .must_be_confirmed = true,
+                                .may_be_proven = service == kLookup || !shape_.confirms_records});
     }
     return peer;
   }

@@ -3,8 +3,8 @@
 
 #include <numeric>
 
+#include "dht/reads/clock_quorum.h"
 #include "dht/reads/read_proof.h"
-#include "dht/reads/recent_quorum.h"
 #include "dht/reads/timekeeping.h"
 #include "dht/routing_methods.h"
 #include "tests/dht/routing/routing_network.h"
@@ -13,6 +13,7 @@ namespace mosaic::dht::testing {
 namespace {
 
 constexpr ServiceId kLeased{1};
+constexpr ServiceId kConfirmed{2};
 constexpr size_t kHoldersOfKeys = 8;
 
 using Peers = std::vector<size_t>;
@@ -30,13 +31,15 @@ struct Stage {
   struct Shape {
     size_t peers = 12;
     uint32_t peers_on_a_machine = 1;
-    uint32_t peers_in_a_region = 100;
+    uint32_t peers_in_a_region = 8;
+    // Of the first peers, in place of that.
+    std::vector<uint32_t> regions{};
     bool always_confirm = false;
   };
 
   explicit Stage(const Shape& shape) {
     for (uint32_t peer = 0; peer < shape.peers; ++peer) {
-      network.add({.region = peer / shape.peers_in_a_region,
+      network.add({.region = peer < shape.regions.size() ? shape.regions[peer] : peer / shape.peers_in_a_region,
                    .machine = peer / shape.peers_on_a_machine,
                    .always_confirm = shape.always_confirm});
       serve(peer);
@@ -51,8 +54,11 @@ struct Stage {
   }
 
   void serve(size_t peer) {
-    network[peer].reads.serve(kLeased,
-                              {.answer = [](Key, std::string_view, std::string&) {}, .must_be_confirmed = true});
+    for (const ServiceId service : {kLeased, kConfirmed}) {
+      network[peer].reads.serve(service, {.answer = [](Key, std::string_view, std::string&) {},
+                                          .must_be_confirmed = true,
+                                          .may_be_proven = service == kLeased});
+    }
   }
 
   void freeze(const Peers& peers) {
@@ -111,8 +117,8 @@ struct Stage {
   simulated::World& world = network.world();
 };
 
-TEST(ProofRules, ACalmSearchNeedsNoConfirmationOnAnyNumberOfMachines) {
-  for (const uint32_t on_a_machine : {1, 3, 4, 10, 12}) {
+TEST(ProofRules, ACalmSearchNeedsNoConfirmationOnFourMachinesInTwoRegions) {
+  for (const uint32_t on_a_machine : {1, 2, 3}) {
     Stage stage({.peers_on_a_machine = on_a_machine});
     EXPECT_TRUE(stage.believes({0}));
     EXPECT_TRUE(stage.believes(first(kHoldersOfKeys)));
@@ -121,17 +127,17 @@ TEST(ProofRules, ACalmSearchNeedsNoConfirmationOnAnyNumberOfMachines) {
   }
 }
 
-TEST(ProofRules, ThreeFrozenMachinesProveNothingHoweverManyPeersTheyHave) {
-  EXPECT_FALSE(Stage({.peers_on_a_machine = 2}).believes_after_a_freeze(first(6)));
+TEST(ProofRules, ThreeFrozenMachinesProveNothingHoweverManyPeersAndRegionsTheyHave) {
+  EXPECT_FALSE(Stage({.peers_on_a_machine = 2, .peers_in_a_region = 2}).believes_after_a_freeze(first(6)));
 }
 
-TEST(ProofRules, OfFewerThanFourMachinesAllAreNeeded) {
+TEST(ProofRules, FewerThanFourMachinesProveNothing) {
   EXPECT_FALSE(Stage({.peers_on_a_machine = 4}).believes_after_a_freeze(first(8)));
   EXPECT_FALSE(Stage({.peers_on_a_machine = 8}).believes_after_a_freeze(first(8)));
 }
 
 TEST(ProofRules, AMachineThatIsLeavingStandsInForNoneOfThose) {
-  for (const Duration since : {Duration(2s), 3 * RecentQuorum::kKeptFor}) {
+  for (const Duration since : {Duration(2s), Duration(1min)}) {
     Stage stage({.peers_on_a_machine = 4});
     for (size_t peer = 4; peer < 8; ++peer) {
       stage.network[peer].directory.report_gone(stage.network.info(peer));
@@ -142,13 +148,40 @@ TEST(ProofRules, AMachineThatIsLeavingStandsInForNoneOfThose) {
   }
 }
 
-TEST(ProofRules, FourFrozenMachinesAreBeyondTheAssumptionUnlessTheAskerAlwaysConfirms) {
-  EXPECT_TRUE(Stage({}).believes_after_a_freeze(first(4)));
-  EXPECT_FALSE(Stage({.always_confirm = true}).believes_after_a_freeze(first(4)));
+TEST(ProofRules, MachinesWithoutLabelsProveNothingHoweverMany) {
+  for (const size_t unlabelled : {7, 8, 12}) {
+    const std::vector regions(unlabelled, ClockQuorum::kNoRegion);
+    EXPECT_FALSE(Stage({.regions = regions}).believes_after_a_freeze(first(8))) << unlabelled;
+    EXPECT_TRUE(Stage({.regions = regions}).believes(first(8))) << unlabelled;
+  }
+}
+
+TEST(ProofRules, FourFrozenMachinesOfTwoRegionsAreBeyondTheAssumptionUnlessTheAskerAlwaysConfirms) {
+  EXPECT_TRUE(Stage({.peers_in_a_region = 2}).believes_after_a_freeze(first(4)));
+  EXPECT_FALSE(Stage({.peers_in_a_region = 2, .always_confirm = true}).believes_after_a_freeze(first(4)));
+}
+
+TEST(ProofRules, OtherServicesAreConfirmedBesideAProofWhicheverClocksStandStill) {
+  Stage stage({.peers_in_a_region = 2});
+  stage.cut_off(first(8));
+  stage.freeze(first(8));
+  ReadProof proof(stage.network[0].reads);
+  std::vector<ServiceId> answered;
+  const auto on_answer = [&](uint64_t tag, std::optional<std::string_view> answer) {
+    answered.insert(answered.end(), answer ? 1 : 0, static_cast<ServiceId>(tag));
+  };
+  ReadSession session(stage.network[0].reads, stage.network.after(0, 100ms), on_answer, &proof);
+  for (const size_t holder : first(8)) {
+    for (const ServiceId service : {kLeased, kConfirmed}) {
+      session.add(service, key_of(holder), {}, static_cast<uint64_t>(service));
+    }
+  }
+  stage.world.run(session.finish());
+  EXPECT_EQ(answered, std::vector(8, kLeased));
 }
 
 TEST(ProofRules, OneRunningClockOutweighsFourFrozenOnes) {
-  Stage stage({});
+  Stage stage({.peers_in_a_region = 2});
   stage.cut_off(first(4));
   stage.freeze(first(4));
   stage.world.fabric().heal();
@@ -157,6 +190,18 @@ TEST(ProofRules, OneRunningClockOutweighsFourFrozenOnes) {
 
 TEST(ProofRules, AFrozenRegionProvesNothing) {
   EXPECT_FALSE(Stage({.peers_in_a_region = 8}).believes_after_a_freeze(first(8)));
+}
+
+TEST(ProofRules, AFrozenRegionProvesNothingToAnAskerOutsideIt) {
+  Stage stage({.regions = {9}});
+  const Peers region = {1, 2, 3, 4, 5, 6, 7};
+  stage.cut_off(first(8));
+  // It sleeps, and so forgets the keepers' times.
+  stage.world.host(0).clock().pause();
+  std::ranges::for_each(region, [&](size_t peer) { stage.world.host(peer).clock().freeze(); });
+  stage.world.run_for(KeeperTime::kMemory + 1s);
+  std::ranges::for_each(first(8), [&](size_t peer) { stage.world.host(peer).clock().resume(); });
+  EXPECT_FALSE(stage.believes(region));
 }
 
 // The first few are cut off, list the others as gone, and freeze some time later. Eight of them are a region.
@@ -172,7 +217,7 @@ bool believes_after_a_rumour(uint32_t few, Duration before, Duration after, bool
   } else {
     stage.network.assign({Key{}, 2}, 2, first(3));  // So that they keep a keeper.
   }
-  stage.world.run_for((2 * RecentQuorum::kKeptFor) + before);
+  stage.world.run_for(40s + before);
   stage.cut_off(first(few));
   for (size_t peer = few; peer < stage.network.size(); ++peer) {
     stage.network[0].directory.report_gone(stage.network.info(peer));
@@ -183,24 +228,26 @@ bool believes_after_a_rumour(uint32_t few, Duration before, Duration after, bool
 
 TEST(ProofRules, ARumourThatTheOthersAreGoneLowersNoQuorum) {
   for (const uint32_t few : {3, 8}) {
-    for (Duration before{}; before < RecentQuorum::kKeptFor; before += 3s) {
+    for (Duration before{}; before < 20s; before += 3s) {
       EXPECT_FALSE(believes_after_a_rumour(few, before, 4s, true)) << few << " after " << before / 1s;
     }
   }
 }
 
-TEST(ProofRules, ThoseThatAreLongGoneCountOnlyWhileRoutesNameThem) {
+TEST(ProofRules, NorDoesTheirLongAbsence) {
   for (const uint32_t few : {3, 8}) {
-    EXPECT_FALSE(believes_after_a_rumour(few, 0s, 5 * RecentQuorum::kKeptFor, false)) << few;
-    EXPECT_TRUE(believes_after_a_rumour(few, 0s, 5 * RecentQuorum::kKeptFor, true)) << few;
+    for (const bool others_hold_nothing : {false, true}) {
+      EXPECT_FALSE(believes_after_a_rumour(few, 0s, 100s, others_hold_nothing)) << few;
+    }
   }
 }
 
 TEST(ProofRules, NoSearchWaitsForAFewPeersWithAnotherLabel) {
   Stage stage({.peers = 21, .peers_in_a_region = 20});
   stage.world.host(20).clock().pause();
+  const Time began = stage.world.now();
   EXPECT_TRUE(stage.believes(first(kHoldersOfKeys)));
-  EXPECT_EQ(stage.confirmers(), Peers());
+  EXPECT_LT(stage.world.now() - began, 10ms);
 }
 
 TEST(ProofRules, AReadThatFollowsAHandoverNeedsLaterClocks) {

@@ -130,7 +130,7 @@ class FrozenMachines : public ::testing::TestWithParam<Layout> {
 
 INSTANTIATE_TEST_SUITE_P(Layouts, FrozenMachines,
                          ::testing::Values(Layout{5, 5, 1, 1}, Layout{12, 3, 1, 1}, Layout{24, 6, 1, 1},
-                                           Layout{24, 12, 1, 3}, Layout{24, 24, 3, 0}),
+                                           Layout{24, 12, 1, 3}, Layout{24, 24, 1, 5}, Layout{24, 24, 3, 0}),
                          ::testing::PrintToStringParamName());
 
 TEST_P(FrozenMachines, ThatHearOnlyEachOtherGiveNoOldAnswer) { search_after_a_freeze(/*heals=*/false); }
@@ -165,24 +165,30 @@ TEST(AHandoverAcrossRegions, CostsNoSecondFarClockWhileItsNewsSpreads) {
   Simulation simulation(1, {.peers = 24, .machines = 24, .regions = 3, .index = {.split_at = 1'000'000}});
   Cluster& cluster = simulation.cluster;
   simulation.require_settling();
-  const Picture picture = publish_new_images(simulation, kImages).front()->picture;
+  publish_new_images(simulation, kImages);
   simulation.world.fabric().set_links([&cluster](Address from, Address to) {
     const auto region_of = [&](Address address) { return cluster.peer_at(address)->node->dht().self().region; };
     return simulated::Link{.delay = region_of(from) == region_of(to) ? 10ms : 75ms};
   });
   const std::vector<Peer*> peers = cluster.running();
   const auto knows = [](Peer* peer) { return !peer->node->index().vocabulary().retirements().empty(); };
-  const auto time_of_search = [&](Peer* asker) {
+  const auto time_of_lookup = [&](Peer* asker) {
     const Time began = asker->host.clock().now();
-    const auto answer = simulation.world.run(
-        asker->node->searcher().search({.image = simulation.users.painter().with_one_descriptor_changed(picture)}));
-    EXPECT_TRUE(answer && !answer->partial() && !answer->results.empty());
+    dht::ReadProof proof(asker->node->dht().reads());
+    std::optional<index::Lookups> lookups;
+    const auto on_read = [&](uint64_t tag, std::optional<std::string_view> answer) { lookups->on_read(tag, answer); };
+    dht::ReadSession session(asker->node->dht().reads(), began + 2s, on_read, &proof);
+    lookups.emplace(asker->node->index(), session,
+                    [](uint32_t, const storage::Nearest* hits) { EXPECT_NE(hits, nullptr); });
+    lookups->add({.word = index::kFirstWord});
+    simulation.world.run(session.finish());
+    EXPECT_TRUE(simulation.world.run(proof.holds(began + 2s)));
     return asker->host.clock().now() - began;
   };
   simulation.run_for(30s);
   Peer* asker = *std::ranges::find_if(peers, [](Peer* peer) { return !peer->answers_for(index::kFirstWord); });
   for (int i = 0; i < 20; ++i) {
-    time_of_search(asker);
+    time_of_lookup(asker);
   }
 
   for (const transport::Method method : {dht::kNewsMethod, dht::kFetchMethod}) {
@@ -196,11 +202,11 @@ TEST(AHandoverAcrossRegions, CostsNoSecondFarClockWhileItsNewsSpreads) {
   ASSERT_TRUE(simulation.world.run_until([&] { return std::ranges::any_of(peers, knows); }, 10s));
   simulation.run_for(1s);
   ASSERT_FALSE(knows(asker));
-  EXPECT_LT(time_of_search(asker) / 1ms, 160);
+  EXPECT_LT(time_of_lookup(asker) / 1ms, 160);
 
   simulation.run_for(5s);
   ASSERT_FALSE(knows(asker));
-  EXPECT_GE(time_of_search(asker) / 1ms, 170);
+  EXPECT_GE(time_of_lookup(asker) / 1ms, 170);
   EXPECT_TRUE(knows(asker));
 }
 

@@ -502,7 +502,8 @@ class SearchingFromAfar : public Searching {
       const SearchAnswer answer = *ask(query, via);
       EXPECT_FALSE(answer.partial());
       EXPECT_EQ(answer.results.size(), results);
-      EXPECT_LT(clock.now() - began, kRoundTrip * 5 / 2) << via;
+      // Each round has a round trip to the holders, and one to their voters.
+      EXPECT_LT(clock.now() - began, kRoundTrip * 9 / 2) << via;
     }
   }
 
