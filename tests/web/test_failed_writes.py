@@ -107,7 +107,7 @@ def test_a_retry_does_not_undo_a_later_change(page, network, tmp_path, change):
         page.browser.switch_to.alert.accept()
     page.until_it_says(f"{'Saved' if change == 'edit' else 'Removed'} {name}.")
     page.click("Retry the 1 that failed")
-    page.until(lambda: "Published 1" in page.one("#batch").text or "removed" in page.one("#batch").text)
+    page.until(lambda: "Published 1" in page.one("#batch").text or "held back" in page.one("#batch").text)
     assert saved_titles(network, name) == ["Corrected"] * (change == "edit")
 
 
@@ -139,7 +139,7 @@ def test_continuing_does_not_undo_the_removal_of_a_file_that_was_waiting(page, n
     page.browser.switch_to.alert.accept()
     page.until_it_says("Removed waiting.jpg.")
     page.click("Continue")
-    page.until(lambda: "Published 2" in page.one("#batch").text or "removed" in page.one("#batch").text)
+    page.until(lambda: "Published 2" in page.one("#batch").text or "held back" in page.one("#batch").text)
     assert saved_titles(network, "waiting.jpg") == []
 
 
@@ -243,3 +243,14 @@ def test_failures_leave_most_of_a_phones_screen_free(page, network):
     page.photograph("failures")
     page.click("Dismiss")
     assert page.texts("#mine-status") == [""]
+
+
+def test_a_batch_stops_when_its_peer_has_fallen_silent(page, tmp_path):
+    page.enter_token()
+    page.browser.execute_script("window.fetch = () => Promise.reject(new TypeError())")
+    (tmp_path / "box").mkdir()
+    files = [paint(folder / "silent.jpg", village(95 + n)) for n, folder in enumerate((tmp_path, tmp_path / "box"))]
+    publish_by_page(page, "\n".join(map(str, files)))
+    page.until_it_says("Published 0 of 2")
+    assert "Stopped with 1 to go" in page.one("#batch").text
+    assert f"silent.jpg ({files[0].stat().st_size:,} bytes): This peer did not answer" in page.one("#batch").text

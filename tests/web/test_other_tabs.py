@@ -169,8 +169,10 @@ def test_a_change_just_after_the_confirmation_stays_until_it_is_overridden(page,
     page.until(lambda: page.browser.execute_script("return window.isHeld"))
     titles = change_elsewhere(network, path.name, title)
     page.browser.execute_script("letThrough()")
-    report(page)
+    said = report(page)
     assert saved_titles(network, path.name) == titles
-    page.click("Publish the 1 changed or removed anyway")
+    if title and held.startswith("listings"):
+        assert "had not yet read them" in said
+    page.click("Publish the 1 held back anyway")
     page.until_it_says("Published 1 of 1 picture.")
     assert saved_titles(network, path.name) == ["Of the batch"]

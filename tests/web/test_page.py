@@ -395,3 +395,19 @@ def test_it_says_when_the_network_is_busy(browser, tmp_path):
         finally:
             os.kill(broken.peers[0].pid, signal.SIGCONT)
         page.until(lambda: not page.one("#status-warning").text)
+
+
+def test_a_very_long_token_is_called_wrong(page):
+    page.open("mine")
+    page.browser.execute_script("document.getElementById('token').value = 'x'.repeat(70000)")
+    page.one("#token").send_keys(Keys.ENTER)
+    page.until(lambda: page.one("#token-status").text)
+    assert "not this peer's token" in page.one("#token-status").text
+
+
+def test_a_link_shows_its_accents_and_no_invisible_mark(page, network, tmp_path):
+    path = paint(tmp_path / "accented.jpg", village(96))
+    publish(network, path, url="https://museum.example/mus%C3%A9e%E2%80%AE")
+    page.search(path)
+    page.until(lambda: page.all(".result a"))
+    assert page.texts(".result a")[0] == "museum.example/musée%E2%80%AE"

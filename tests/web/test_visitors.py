@@ -13,6 +13,7 @@ import pytest
 from browsing import Page
 from paintings import mirrored, paint, village
 from selenium.webdriver.support.select import Select
+from writing import release_write
 
 from local_network import REPOSITORY, another_publisher, mosaic
 
@@ -48,10 +49,42 @@ def ask(peer, method, target, **headers):
         return response.status, response.getheader("Access-Control-Allow-Origin")
 
 
-def test_the_manuals_page_searches_from_another_origin(browser, public, site, published, tmp_path):
+@pytest.fixture
+def manuals_page(browser, public, site, tmp_path):
     example = re.search(r"```html\n(.*?)```", (REPOSITORY / "docs/website.md").read_text(), re.DOTALL)[1]
     (tmp_path / "index.html").write_text(f"<main>{example.replace('https://search.museum.example', public.url)}</main>")
-    page = Page(browser, replace(public, url=site))
+    return Page(browser, replace(public, url=site))
+
+
+def test_the_manuals_page_shows_only_the_latest_files_results(manuals_page, published, tmp_path):
+    page = manuals_page
+    page.browser.execute_script("""
+        const realFetch = fetch;
+        window.fetch = async (...request) => {
+          window.fetch = realFetch;
+          const answer = await (await realFetch(...request)).json();
+          await new Promise((resolve) => (window.release = resolve));
+          return {json: () => answer};
+        };""")
+    page.one("#picture").send_keys(str(published[0]))
+    assert page.one("#news").text == "Searching…"
+    page.one("#picture").send_keys(str(paint(tmp_path / "unknown.jpg", village(204))))
+    page.until_it_says("Found 0.")
+    release_write(page)
+    assert page.one("main").text == "Found 0."
+    assert page.one("#picture").get_property("value") == ""
+
+
+def test_a_visitor_is_told_that_a_text_is_no_picture(browser, public, tmp_path):
+    (tmp_path / "letter.txt").write_text("Dear reader")
+    page = Page(browser, public)
+    page.search(tmp_path / "letter.txt")
+    page.until_it_says("letter.txt: This")
+    assert "not a kind of picture" in page.one("main").text
+
+
+def test_the_manuals_page_searches_from_another_origin(manuals_page, published, tmp_path):
+    page = manuals_page
     page.one("#picture").send_keys(str(published[0]))
     page.until_it_says("Found 1.")
     page.until_it_says(MARKUP)
@@ -62,8 +95,9 @@ def test_the_manuals_page_searches_from_another_origin(browser, public, site, pu
 
 
 def test_a_link_opens_the_results_for_one_image(browser, public, published):
-    page = Page(browser, replace(public, url=f"{public.url}/#search?id={published[1]}"))
+    page = Page(browser, replace(public, url=f"{public.url}/#search?id={published[1]}&utm_source=x"))
     page.until_it_says(MARKUP)
+    assert "Found 1 copy" not in page.one("main").text
     assert not page.one("nav").is_displayed()
     browser.get(f"{public.url}/#search?id={published[1][:-1]}")
     page.until_it_says("the link is incomplete")
@@ -145,4 +179,24 @@ def test_the_page_shows_each_pair_of_copies_once(page, network, tmp_path):
     page.until(lambda: all(image.get_property("naturalWidth") for image in page.all("#pairs img")))
     page.photograph("copies")
     page.one("#pairs figcaption a").click()
-    page.until_it_says("The linked picture: Found 2 copies")
+    page.until_it_says("The linked picture: Found 1 copy")
+
+
+def test_the_report_of_copies_goes_past_a_busy_picture_and_shows_no_listing_as_its_own_copy(browser, network, tmp_path):
+    with another_publisher(network.peers[0]) as peer:
+        ids = [
+            peer.request("POST", f"/v1/images?name={name}", paint(tmp_path / name, village(seed)).read_bytes()).json()[
+                "id"
+            ]
+            for name, seed in (("busy.jpg", 205), ("twin-a.jpg", 206), ("twin-b.jpg", 206))
+        ]
+        page = Page(browser, peer)
+        browser.execute_script(f"""
+            const realFetch = fetch, busy = () => Response.json({{error: "busy"}}, {{status: 503}});
+            window.fetch = async (url, options) => (url.includes("{ids[0]}") ? busy() : realFetch(url, options));""")
+        page.open("copies")
+        page.click("Find copies")
+        page.until(lambda: "Searching" not in page.one("#copies-status").text)
+        assert "1 picture may have further copies" in page.one("#copies-status").text
+        (pair,) = page.texts("#pairs .result")
+        assert pair.count("twin-a.jpg") == pair.count("twin-b.jpg") == 1

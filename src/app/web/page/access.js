@@ -32,6 +32,7 @@ byId("token-form").onsubmit = async (event) => {
   try {
     await request("GET", "token", { secret });
   } catch (error) {
+    if (error.code === "too_large") error.code = "unauthorized";
     byId("token-status").replaceChildren(notice("error", describeError(error)));
     if (error.code === "unauthorized") event.target.reset();
     return;

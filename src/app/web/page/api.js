@@ -136,13 +136,12 @@ export async function request(method, path, { query = {}, file, signal, secret =
   if (response.status >= 500 && answer?.error !== "busy") throw unanswered("unreachable");
   const unseen = answer.changed_at ?? answer.ended_at;
   if (unseen) throw Object.assign(new ApiError(answer.ended_at ? "removed_since" : "changed_since"), { unseen });
-  throw new ApiError(file ? await causeWithFile(answer) : answer.error);
+  throw new ApiError(file ? causeWithFile(answer) : answer.error);
 }
 
 // The peer uses the same codes for other causes too.
-async function causeWithFile({ error, message }) {
+function causeWithFile({ error, message }) {
   if (error === "bad_request") return "damaged_file";
   if (error === "too_large" && !message.includes("listings")) return "large_file";
-  if (error !== "unsupported_type") return error;
-  return (await request("GET", "status")).reads_pictures ? error : "reads_no_pictures";
+  return error === "unsupported_type" && message.includes("not installed") ? "reads_no_pictures" : error;
 }

@@ -36,6 +36,7 @@ function add(own, answer) {
   if (answer.partial) report.partial.push(own);
   for (const result of answer.results) {
     result.listings.forEach((each) => (each.isOwn = each.publisher === own.publisher));
+    if (result.id === own.id) result.listings = result.listings.filter((each) => !each.isOwn || each.name !== own.name);
     // Two of one's own pictures find each other.
     const isShown = report.shown.has(`${own.id} ${result.id}`) || (report.shown.has(`${result.id} ${own.id}`) && result.listings.every((each) => each.isOwn));
     if (!isShown) report.pairs.push({ own, result });
@@ -50,8 +51,8 @@ async function searchWaiting(signal, onProgress) {
   const work = async () => {
     for (const own of left) {
       const answer = await request("GET", `images/${own.id}/copies`, { query, signal }).catch((error) => {
-        if (error.code !== "not_found") throw error;
-        return { results: [], partial: own.lost };
+        if (!["not_found", "busy"].includes(error.code)) throw error;
+        return { results: [], partial: own.lost || error.code === "busy" };
       });
       waiting.delete(own.id);
       add(own, answer);

@@ -23,6 +23,7 @@ const LASTING = {
   edited_since: "This listing has a newer text. It stays unless you save yours again after seeing it.",
   removed_since: "This picture has been removed, perhaps after you chose it, and stays away.",
   changed_since: "Its listing has other texts, which may be newer and were kept.",
+  unread: "It is published with other texts. They were kept, since the page had not yet read them when you chose Publish.",
   not_found: "This picture is no longer published under that name. Reload the page to see what is.",
 };
 

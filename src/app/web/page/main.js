@@ -21,7 +21,7 @@ function showView() {
   }
   watchNetwork(current === "network" && !document.hidden);
   if (current === "mine") loadCollection();
-  if (location.hash.startsWith("#search?id=")) searchById(location.hash.slice("#search?id=".length));
+  if (location.hash.startsWith("#search?")) searchById(new URLSearchParams(location.hash.slice("#search?".length)).get("id"));
 }
 
 function takeFiles(event, files) {

@@ -56,11 +56,20 @@ export function parsedUrl(address) {
   }
 }
 
+// Marks that would reorder the address, and other invisible ones, stay encoded.
+function readable(path) {
+  try {
+    return decodeURI(path).replace(/\p{C}/gu, encodeURI);
+  } catch {
+    return path;
+  }
+}
+
 // Only web addresses become links.
 function link(address) {
   const url = parsedUrl(address);
   if (!url || !["http:", "https:"].includes(url.protocol)) return foreignText(address);
-  const label = foreignText(url.host + (url.pathname === "/" ? "" : url.pathname));
+  const label = foreignText(url.host + (url.pathname === "/" ? "" : readable(url.pathname)));
   return element("a", { href: url.href, target: "_blank", rel: "noopener noreferrer nofollow" }, label);
 }
 

@@ -1,11 +1,12 @@
 // Publishes a batch of files. It goes on, and its report stays, while another view is shown.
 
 import { access, askAgainIfRefused } from "./access.js";
-import { ApiError, token, write } from "./api.js";
+import { ApiError, request, token, write } from "./api.js";
 import { describeError, isPassing } from "./errors.js";
 import { checkTexts, fieldsToSend } from "./label.js";
 import { noteVersions } from "./late.js";
 import { loadCollection } from "./mine.js";
+import { say } from "./outcomes.js";
 import { askBeforeLeaving, button, byId, count, element, foreignText, notice, number } from "./parts.js";
 
 const form = byId("publish-form");
@@ -53,10 +54,12 @@ function showReport() {
     waiting.length > 0 && ` Stopped with ${number(waiting.length)} to go.`,
     waiting.length > 0 && button("Continue", () => run(waiting)),
     retriable.length > 0 && button(`Retry the ${number(retriable.length)} that failed`, () => run(retriable)),
-    refused.length > 0 && button(`Publish the ${number(refused.length)} changed or removed anyway`, () => override(refused)),
+    refused.length > 0 && button(`Publish the ${number(refused.length)} held back anyway`, () => override(refused)),
     published < batch.length && button("Dismiss", dismiss),
   );
-  const remark = ({ file }, words) => element("li", {}, foreignText(file.name), ": ", words);
+  const names = batch.map((job) => job.file.name);
+  const size = ({ name, size }) => names.indexOf(name) < names.lastIndexOf(name) && ` (${count(size, "byte")})`;
+  const remark = ({ file }, words) => element("li", {}, foreignText(file.name), size(file), ": ", words);
   const paged = (job) => `Only page or frame ${job.page} of ${job.pages} was published. The command “mosaic publish” takes every page of a document.`;
   const remarks = [
     ...failed.map((job) => remark(job, describeError(job.error))),
@@ -66,13 +69,15 @@ function showReport() {
 }
 
 function override(jobs) {
-  for (const job of jobs) job.query.seen = [job.error.unseen];
+  for (const job of jobs) [job.query.seen, job.isUnread] = [[job.error.unseen], false];
   run(jobs);
 }
 
 // Tries `jobs`, which are some of `batch`, and goes past those that fail.
 async function run(jobs) {
   keepReport();
+  // The batch may undo what was last said to be saved or removed.
+  say(null);
   running = new AbortController();
   const { signal } = running;
   const progress = element("span");
@@ -89,8 +94,11 @@ async function run(jobs) {
       askAgainIfRefused(error);
       if (signal.aborted || error.code === "unauthorized") break;
       job.error = error.code === "not_found" ? new ApiError("removed_since") : error;
+      if (job.isUnread && error.code === "changed_since") error.code = "unread";
     }
     keepReport();
+    // Each further file would wait as long.
+    if (job.error?.mayBeUnderWay && !(await request("GET", "token", { signal }).catch(() => null))) break;
   }
   allowLeaving();
   byId("publish").disabled = false;
@@ -121,7 +129,7 @@ export function chooseToPublish(files) {
 form.onsubmit = (event) => {
   event.preventDefault();
   const words = fieldsToSend(form, (text) => text || byId("publish-clear").checked);
-  const jobs = [...byId("publish-files").files].map((file) => ({ file, query: { name: file.name, ...words, seen: noting.seen.get(file.name) ?? [] } }));
+  const jobs = [...byId("publish-files").files].map((file) => ({ file, isUnread: !noting.seen.has(file.name), query: { name: file.name, ...words, seen: noting.seen.get(file.name) ?? [] } }));
   noting.ending.abort();
   batch = [...batch.filter((earlier) => !earlier.done && !jobs.some((job) => isSameFile(job.file, earlier.file))), ...jobs];
   form.reset();

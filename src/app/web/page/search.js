@@ -21,16 +21,18 @@ const cardFor = (file) => (result) =>
     resultCard(result, thumbnail(file.id, { description: "The picture searched by", area: result.query_area }), "Searched by")
   : resultCard(result, picture(preview, "Your picture", result.query_area), "Yours");
 
-function summary(answer, isCut) {
+function summary(answer, isCut, searchedId) {
+  // A second listing of the picture that is searched by is a copy of it.
+  const hasItself = answer.results.some((result) => result.id === searchedId && result.listings.length === 1 && !result.more_listings);
   const similar = answer.results.filter((result) => result.match === "similar").length;
-  const copies = answer.results.length - similar;
+  const copies = answer.results.length - similar - Number(hasItself);
   const others = count(similar, "similar picture");
   if (copies > 0) {
     const more = isCut && similar === 0 ? " or more" : "";
     return `Found ${count(copies, "copy", "copies")}${more}${similar > 0 ? ` and ${others}` : ""}.`;
   }
   const where = answer.partial ? " in the part of the network that answered" : "";
-  return similar > 0 ? `No copy was found${where}, only ${others}.` : `Nothing was found${where}.`;
+  return similar > 0 ? `No copy was found${where}, only ${others}.` : `Nothing${hasItself ? " else" : ""} was found${where}.`;
 }
 
 function partialWarning(answer, retry) {
@@ -91,13 +93,13 @@ async function search(file, region, wanted = FIRST_RESULTS) {
     const answer = await request("POST", "search", file.id ? { query: { ...query, id: file.id }, signal } : { query, file, signal });
     const isCut = answer.results.length === wanted;
     const paging = answer.pages && ` Only page or frame ${answer.page} of this file's ${answer.pages} was searched for.`;
-    status.replaceChildren(answer.partial ? partialWarning(answer, retry()) : "", notice("", subject(), summary(answer, isCut), paging));
+    status.replaceChildren(answer.partial ? partialWarning(answer, retry()) : "", notice("", subject(), summary(answer, isCut, file.id), paging));
     const { scrollY } = window;
     results.replaceChildren(...answer.results.map(cardFor(file)));
     more.replaceChildren(
       !isCut ? ""
       : wanted < MOST_RESULTS ? button("Show more results", () => search(file, region, Math.min(3 * wanted, MOST_RESULTS)))
-      : notice("", `These are the best ${MOST_RESULTS}. Mark a part of the picture to narrow them down.`),
+      : notice("", `These are the best ${MOST_RESULTS}.`, !file.id && " Mark a part of the picture to narrow them down."),
     );
     scrollTo(0, scrollY);
   } catch (error) {
