@@ -137,6 +137,14 @@ Reply list_words(Call call) {
 
 Reply export_words(Call call) {
   const index::Vocabulary& vocabulary = call.site.node.index().vocabulary();
+  dht::Dht& dht = call.site.node.dht();
+  // The last survivor of a network has nobody to hear from, and its words are all that there are.
+  constexpr Duration kAloneAfter = 5s;
+  const bool is_alone = !dht.status().ranges.empty() &&
+                        (dht.directory().peer_count() <= 1 || dht.gossip().unanswered_for() > kAloneAfter);
+  if (!dht.gossip().caught_up() && !is_alone) {
+    co_return Failure{Failure::Kind::busy, "this peer is still fetching the vocabulary; try again"};
+  }
   std::shared_ptr<const std::string> file = call.site.exported_words.lock();
   if (!file || call.site.exported_digest != vocabulary.digest()) {
     file = std::make_shared<const std::string>(index::export_vocabulary(vocabulary));

@@ -170,6 +170,7 @@ class Gossip::Engine {
   void hear(Link& link, const wire::News& news) {
     links_->heard(link, news);
     link.gaps |= link.feed.hear(facts_, news);
+    caught_up_ |= link.feed.has_heard() && link.gaps.none() && !link.is_pulled && !news.is_behind();
   }
 
   void call(Link& link) {

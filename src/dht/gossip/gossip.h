@@ -57,7 +57,7 @@ class Gossip {
 
   // Called once, by the directory.
   void start(Partners& partners);
-  // Whether this run has, at least once, fetched all that another peer knew.
+  // Whether this run has, at least once, got all that another peer knew.
   bool caught_up() const;
   // How long this peer has been calling others without any reply.
   Duration unanswered_for() const;
