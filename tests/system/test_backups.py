@@ -170,6 +170,18 @@ def test_what_a_sync_deleted_is_brought_back_unless_it_had_a_successor(site, whi
     assert sorted(listing["name"] for listing in peer.catalogue()) == sorted([*before, "deleted.jpg", "twin.jpg"])
 
 
+def test_a_publishers_own_backup_has_what_was_kept_out(site):
+    old, new = site.found(3)[0], site.found(3)[0]
+    for number, name in enumerate(["public", "private"]):
+        save(f"scans/{name}.jpg", picture(number))
+    old.must("remove", "scans/private.jpg", "--keep-out")
+    old.must("backup", "mine", "--mine")
+    new.must("restore", "mine")
+    for peer in (old, new):
+        peer.must("publish", "scans")
+        assert [listing["name"] for listing in peer.catalogue()] == ["public.jpg"]
+
+
 def test_a_peer_without_thumbnails_brings_back_none(site):
     peer, *_ = peers = site.found(3)
     save("scans/fuji.jpg", picture(0))

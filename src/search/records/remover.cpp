@@ -164,6 +164,10 @@ Task<Outcome<Removal>> Remover::remove_from(Target target, WriteLimit limit) {
   if (!tombstone) {
     co_return tombstone.failure();
   }
+  // A backup of one publisher finds only the records that its catalogue leads to.
+  if (reading.names.empty() && own.ended.empty()) {
+    reading.names.insert(layout::tag_of(""));
+  }
   dht::Batch catalogue_entries;
   for (const layout::Tag name : reading.names) {
     add_to_catalogue(catalogue_entries, {layout::tag_of(bytes_of(key_.id())), name}, *tombstone->begin());
