@@ -8,4 +8,4 @@
 
 **Cost.** A round trip for each joiner. A sponsor that is cut off together with another holder still admits the expelled. Ending that needs a new kind of order, and so a new level.
 
-**Tests.** `ASponsorThatMissedAnExpulsionDoesNotAdmitByThatInviteAgain`.
+**Tests.** `ASponsorThatMissedAnExpulsionDoesNotAdmitByThatInviteAgain`. For the part that is **open**, `AnExpulsionEndsAnInviteAtASponsorThatIsCutOffWithAnotherHolder` is expected to fail.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "tests/members/community.h"
 
 namespace mosaic::members {
@@ -33,6 +35,19 @@ TEST_F(Orders, TwoHoldersThatHaveLongBeenCutOffAcknowledgeNoneButCanInvite) {
   world.run_for(2min);
   EXPECT_PRED_FORMAT2(IsSubstring, "fewer than three holders", submit(peers[0], block_at(peers[0])));
   ticket_from(peers[0], {});
+}
+
+// An open bug: journal/bugs/expelled-returns-through-a-waking-sponsor.md
+TEST_F(Orders, AnExpulsionEndsAnInviteAtASponsorThatIsCutOffWithAnotherHolder) {
+  found(7);
+  const Ticket ticket = ticket_from(peers[0], {.role = Role::search, .uses = 5});
+  Peer& expelled = join(ticket);
+  settle();
+  Peer& returner = add();
+  cut_off({0, 1, 8});
+  expel(peers[2], only(expelled));
+  const bool is_admitted = static_cast<bool>(world.run(redeem_for(returner, ticket)));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_admitted), "is_admitted");
 }
 
 TEST_F(Orders, ABlockThatALaterLiftingUndoesIsRefused) {
