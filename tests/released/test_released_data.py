@@ -93,3 +93,17 @@ def test_a_released_network_gets_a_steward_and_its_invite_works_until_the_first_
     command += ["--client-only", "--http", f"127.0.0.2:{first_port()}", "--token-file", network.folder / "token"]
     command += ["--publisher-key", network.folder / "publisher.key"]
     assert "invite has ended" in subprocess.run(command, capture_output=True, text=True, timeout=20).stderr
+
+
+@pytest.mark.parametrize("network", ["96fc6b6"], indirect=True)
+def test_only_the_founder_or_the_operators_name_a_released_networks_first_steward(network):
+    named, other = (("--steward-key", network.folder / name) for name in ("named.key", "other.key"))
+    block = ("block", "--image", "ab" * 16, "--reason", "spam")
+    assert "Only the founder's peer" in network.peers[1].run(*block, *named, check=False).stderr
+    key = mosaic("steward", "key", *named).stdout.strip()
+    network.cluster("down")
+    network.cluster("up", "--", "--first-steward", key)
+    network.settle()
+    assert "Only the founder's peer" in network.peers[1].run(*block, *other, check=False).stderr
+    network.peers[1].run(*block, *named)
+    assert network.peers[2].ask("members")["stewards"] == [key]

@@ -10,6 +10,7 @@
 #include "app/peer/peer.h"
 #include "app/peer/secret_files.h"
 #include "runtime/real/machine_sleep.h"
+#include "search/hex.h"
 
 namespace mosaic::app {
 
@@ -142,6 +143,17 @@ void add_volunteer_options(CLI::App& command, PeerSettings& settings) {
       "This machine is often off, so writes must not wait for it (default: if it has been)");
   command.add_flag("--client-only", settings.node.dht.client_only, "Search and publish, but hold no copies");
   command.add_flag("--no-thumbnails", settings.no_thumbnails, "Publish without thumbnails");
+  command
+      .add_option_function<std::string>(
+          "--first-steward",
+          [&settings](const std::string& key) {
+            settings.first_steward = search::from_hex<members::PublicKey>(key);
+            if (!settings.first_steward) {
+              throw CLI::ValidationError("--first-steward needs a public key, as `mosaic steward key` prints it");
+            }
+          },
+          "If the network has no steward yet, accept only this one (default: the founder's choice)")
+      ->type_name("KEY");
 }
 
 void add_address_options(CLI::App& command, PeerSettings& settings) {
