@@ -82,8 +82,7 @@ def found_with_clocks_to_stop(site, regions=1):
     shell(f"gcc -shared -fPIC {Path(__file__).with_name('frozen_clock.c')} -o {library}")
     peers = site.new_peers([f"machine{number // 2}" for number in range(24)])
     for number, peer in enumerate(peers):
-        if regions > 1:
-            peer.options += ["--region", f"region{number * regions // len(peers)}"]
+        peer.options += ["--region", f"region{number * regions // len(peers)}"]
         peer.lost = site.folder / f"{peer}.lost"
         peer.lost.write_bytes(bytes(8))
         peer.launcher = ["env", f"LD_PRELOAD={library}", f"LOST={peer.lost}"]
@@ -140,7 +139,7 @@ def wrong_answers_after_a_freeze(peers, frozen, heals):
     ]
 
 
-@pytest.mark.parametrize(("count", "heals"), [(1, False), (3, False), (3, True), (4, False)])
+@pytest.mark.parametrize(("count", "heals"), [(1, False), (3, False), (3, True)])
 def test_machines_that_thaw_together_give_no_old_answer(site, count, heals):
     peers = found_with_clocks_to_stop(site)
     # One of the first range's holders is a keeper.

@@ -305,7 +305,7 @@ std::optional<Objection> object_to_listing(storage::DiskStore& store, const dht:
                                            const wire::Statement& listing, bool is_fresh) {
   const layout::ParsedName name = *layout::parse_name(entry);
   const Arrival arrival{.store = store,
-                        .record = StoredRecord::read_for(store, name.id, {*name.publisher}),
+                        .record = StoredRecord::read_beside(store, name.id, {*name.publisher, *name.name}),
                         .slot = {*name.publisher, *name.name},
                         .version = entry.version,
                         .statement = listing};

@@ -131,6 +131,12 @@ bool add_one_of_each(storage::DiskStore& store, StoredRecord& record, std::span<
   });
 }
 
+// Only all listings, the ended ones too, tell whose that thumbnail is.
+bool has_shared_thumbnail(storage::DiskStore& store, ImageId id) {
+  const auto shared = store.get(id.key, layout::part_name(layout::kSharedThumbnailKind, id));
+  return shared && !shared->value.empty();
+}
+
 // It never touches the disk.
 void for_each_slot(storage::DiskStore& store, ImageId id,
                    const std::function<void(layout::Slot, dht::Version)>& visit) {
@@ -190,9 +196,7 @@ StoredRecord StoredRecord::read_for(storage::DiskStore& store, ImageId id, const
   if (!record.is_sample) {
     return record;
   }
-  // Only all of them tell whose that thumbnail is.
-  if (const auto shared = store.get(id.key, layout::part_name(layout::kSharedThumbnailKind, id));
-      shared && !shared->value.empty()) {
+  if (has_shared_thumbnail(store, id)) {
     return read(store, id);
   }
   record.listings.clear();
@@ -202,6 +206,35 @@ StoredRecord StoredRecord::read_for(storage::DiskStore& store, ImageId id, const
   std::vector<layout::Tag> others;
   std::ranges::copy_if(publishers_by_seniority(store, id) | std::views::values, std::back_inserter(others),
                        [&](layout::Tag publisher) { return !publishers.contains(publisher); });
+  add_one_of_each(store, record, others);
+  return record;
+}
+
+StoredRecord StoredRecord::read_beside(storage::DiskStore& store, ImageId id, layout::Slot slot) {
+  const std::string wide = layout::tombstone_name(id, slot.publisher);
+  const std::optional<storage::StoredValue> removal = store.get(id.key, wide);
+  if (!removal || has_shared_thumbnail(store, id)) {
+    return read_for(store, id, {slot.publisher});
+  }
+  const auto tombstone = WideTombstone::of({id.key, wide, removal->version, removal->value}, slot.publisher);
+  std::vector<layout::Slot> own;
+  std::vector<layout::Tag> others;
+  for_each_slot(store, id, [&](layout::Slot found, dht::Version version) {
+    if (found == slot || (found.publisher == slot.publisher && version > tombstone.version)) {
+      own.push_back(found);
+    } else if (found.publisher != slot.publisher && (others.empty() || others.back() != found.publisher)) {
+      others.push_back(found.publisher);
+    }
+  });
+  StoredRecord record = read_without_listings(store, id);
+  record.is_sample = true;
+  record.removed_at = tombstone.version;
+  for (const layout::Slot found : own) {
+    const std::string name = layout::slot_name(layout::kListingKind, id, found);
+    if (const std::optional<storage::StoredValue> stored = store.get(id.key, name)) {
+      record.listings.push_back(judge({id.key, name, stored->version, stored->value}, found, tombstone, record.fence));
+    }
+  }
   add_one_of_each(store, record, others);
   return record;
 }
@@ -342,9 +375,7 @@ bool StoredRecord::shows_shared_thumbnail(storage::DiskStore& store, const Store
 }
 
 bool StoredRecord::has_unused_shared_thumbnail(storage::DiskStore& store) const {
-  const std::optional<storage::StoredValue> stored =
-      store.get(id.key, layout::part_name(layout::kSharedThumbnailKind, id));
-  return stored && !stored->value.empty() &&
+  return has_shared_thumbnail(store, id) &&
          std::ranges::none_of(listings, [&](const StoredListing& any) { return shows_shared_thumbnail(store, any); });
 }
 

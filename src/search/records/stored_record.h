@@ -94,6 +94,9 @@ struct StoredRecord {
   // The same, unless the image is crowded. It then has all listings of these publishers, and one live listing each of
   // as many others as an answer holds, by seniority.
   static StoredRecord read_for(storage::DiskStore& store, ImageId id, const std::set<layout::Tag>& publishers);
+  // What a listing that arrives in this slot is judged by. As `read_for` its publisher, but it may lack the other
+  // listings that a removal of all has ended, since nothing bounds those.
+  static StoredRecord read_beside(storage::DiskStore& store, ImageId id, layout::Slot slot);
   // The same, for the publishers that may have unsettled listings.
   static StoredRecord read_unsettled(storage::DiskStore& store, ImageId id);
   // Those after the slot with these bytes, up to the first live one that no longer fits.

@@ -54,6 +54,23 @@ class CrowdedImages : public testing::Test {
   size_t first_with_thumbnail = SIZE_MAX;
 };
 
+TEST_F(CrowdedImages, AnArrivalIsJudgedWithoutTheOtherListingsThatARemovalOfAllHasEnded) {
+  for (int name = 0; name < 30; ++name) {
+    ASSERT_TRUE(network.publish(kOurs, image, {.name = std::to_string(name)}));
+  }
+  ASSERT_TRUE(network.publish(RecordNetwork::kTheirs, image, {.name = "theirs"}));
+  ASSERT_TRUE(network.remove(kOurs, id));
+  ASSERT_TRUE(network.publish(kOurs, image, {.name = "later"}));
+  const size_t holder = network.holders_of(id).front();
+  const StoredRecord whole = network.stored_at(holder, id);
+  ASSERT_EQ(whole.listings.size(), 32);
+  const layout::Slot ended = std::ranges::find(whole.listings, false, &StoredListing::live)->slot;
+  const StoredRecord part = StoredRecord::read_beside(network.node(holder).store(), id, ended);
+  EXPECT_EQ(part.listings.size(), 3);
+  EXPECT_EQ(std::ranges::count(part.listings, true, &StoredListing::live), 2);
+  EXPECT_EQ(std::ranges::count(part.listings, ended, &StoredListing::slot), 1);
+}
+
 TEST_F(CrowdedImages, APublisherThatHasFilledItsRoomTakesOneLineOfAnAnswer) {
   size_t names = 0;
   for (const std::string& title : {advert, std::string()}) {
