@@ -119,11 +119,16 @@ bool RecoveryRepair::must_withhold_records(dht::Key key) {
   if (!rebuild || marks_.has_taken(RepairStep::removals, *rebuild)) {
     return false;
   }
-  // Too few survivors can save no removal. They must still be able to read what they have, also while others fill.
-  if (dht_.is_current(key) && dht_.holder_count(key) < dht::kMinCopies) {
-    shown_unrepaired_.insert(rebuild->id);
+  look_for_unsaved_removals(*rebuild);
+  return !unsaved_removals_.are_known_to_spare(*rebuild, key) && !images_under(store_, key).empty();
+}
+
+void RecoveryRepair::look_for_unsaved_removals(const Rebuild& rebuild) {
+  const dht::Key key = rebuild.range.first;
+  if (dht_.is_current(key) && dht_.holder_count(key) < dht::kMinCopies &&
+      !marks_.has_taken(RepairStep::removals, rebuild)) {
+    unsaved_removals_.look_into(rebuild);
   }
-  return !shown_unrepaired_.contains(rebuild->id) && !images_under(store_, key).empty();
 }
 
 void RecoveryRepair::start() {
@@ -146,6 +151,7 @@ Task<> RecoveryRepair::watch_ranges() {
       }
       is_mending |=
           std::ranges::any_of(kStepsUntilWhole, [&](RepairStep step) { return marks_.lacks(step, held.range.first); });
+      look_for_unsaved_removals(*rebuild);
       if (!leads(*rebuild)) {
         continue;
       }

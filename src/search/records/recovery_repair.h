@@ -9,6 +9,7 @@
 
 #include "search/records/repair_jobs.h"
 #include "search/records/spot_checks.h"
+#include "search/records/unsaved_removals.h"
 
 namespace mosaic::search {
 
@@ -34,6 +35,7 @@ class RecoveryRepair {
 
   // They may have listings whose removals were lost.
   bool must_withhold_records(dht::Key key);
+  void look_for_unsaved_removals(const Rebuild& rebuild);
   void start();
   Task<> watch_ranges();
   bool leads(const Rebuild& rebuild) const;
@@ -53,10 +55,9 @@ class RecoveryRepair {
   RepairSteps steps_;
   RepairJobs jobs_;
   SpotChecks spot_checks_;
+  UnsavedRemovals unsaved_removals_{runtime_.clock, store_, steps_, marks_};
   // Those that are being followed, or whose marks this run has saved.
   std::set<CourseId> begun_;
-  // The ids of rebuilds.
-  std::set<uint64_t> shown_unrepaired_;
   TaskScope tasks_;
 };
 

@@ -145,12 +145,26 @@ Task<bool> RepairSteps::enter_listings(dht::Key led, std::vector<ImageId> images
   co_return co_await save(std::move(entries), while_leading(led));
 }
 
+Task<std::optional<std::vector<dht::Batch>>> RepairSteps::lost_removals(std::vector<ImageId> images, dht::Era era) {
+  const OldListings listings(store_, images, era);
+  std::optional<std::vector<dht::Batch>> endings = co_await catalogues_.endings(listings.ids, clock_.now() + kReadTime);
+  if (!endings) {
+    co_return std::nullopt;
+  }
+  std::vector<dht::Batch> lost;
+  for (size_t i = 0; i < listings.ids.size(); ++i) {
+    if (dht::Batch& ending = (*endings)[i]; !ending.empty() && (*ending.begin()).version > listings.versions[i]) {
+      lost.push_back(std::move(ending));
+    }
+  }
+  co_return lost;
+}
+
 // Readers wait for this, so it only stores the very entry that the record has lost. That needs no room, and no other
 // range.
 Task<bool> RepairSteps::end_revived(dht::Key led, std::vector<ImageId> images, dht::Era era) {
-  const OldListings listings(store_, images, era);
   std::optional<std::vector<dht::Batch>> endings;
-  while (leads_all(images) && !(endings = co_await catalogues_.endings(listings.ids, clock_.now() + kReadTime))) {
+  while (leads_all(images) && !(endings = co_await lost_removals(images, era))) {
     co_await Sleep(clock_, kPause);
   }
   if (!endings) {
@@ -159,10 +173,8 @@ Task<bool> RepairSteps::end_revived(dht::Key led, std::vector<ImageId> images, d
   dht::WriteOptions options = while_leading(led);
   options.past_guards = true;
   std::vector<Task<bool>> writes;
-  for (size_t i = 0; i < listings.ids.size(); ++i) {
-    if (dht::Batch& ending = (*endings)[i]; !ending.empty() && (*ending.begin()).version > listings.versions[i]) {
-      writes.push_back(save(std::move(ending), options));
-    }
+  for (dht::Batch& ending : *endings) {
+    writes.push_back(save(std::move(ending), options));
   }
   co_return std::ranges::all_of(co_await when_all(clock_, std::move(writes)), std::identity());
 }

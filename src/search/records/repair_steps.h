@@ -44,6 +44,8 @@ class RepairSteps {
   std::vector<index::WantedPosting> wanted_postings(ImageId id) const;
   // Waits as long as it must. False if this peer has ceased to lead `led`, around which the load's keys lie.
   Task<bool> take(RepairStep step, Rebuild rebuild, dht::Key led, RepairLoad load);
+  // The tombstones that only the catalogues have of these images' listings. Nothing if a catalogue does not answer.
+  Task<std::optional<std::vector<dht::Batch>>> lost_removals(std::vector<ImageId> images, dht::Era era);
   // The version below which the postings of a rebuilt range's key are dead. Nothing if it is too early to say.
   std::optional<dht::Version> dead_below(dht::Key image) const;
 

@@ -251,6 +251,33 @@ TEST_P(AfterRecovery, AnOldCopyRevivesNoImageWhoseRemovalTheCatalogueKept) {
   EXPECT_FALSE(network.publish(asked, made_up_image(numbers[0]), careful));
 }
 
+TEST_P(AfterRecovery, TwoSurvivorsShowWhatTheyHaveExceptWhatTheirCatalogueHasRemoved) {
+  doomed = range_apart_from_postings();
+  const uint32_t removed = publish(true, false, 1).front();
+  const std::vector<uint32_t> kept = publish(true, false);
+  const std::vector<size_t> of_entry = network.holders_of({shard_of(removed)});
+  const std::vector<size_t> of_record = network.holders_of({doomed.first});
+  const auto first_not_among = [](const std::vector<size_t>& some, const std::vector<size_t>& others) {
+    return *std::ranges::find_if(some, [&](size_t peer) { return std::ranges::count(others, peer) == 0; });
+  };
+  const size_t old = first_not_among(of_record, of_entry);
+  asked = first_not_among(of_entry, of_record);
+  network.crash(old);
+  ASSERT_TRUE(world.run(network.node(kOurs).publisher().remove_named(name_of(removed), network.in(10s, kOurs))));
+  for (size_t peer = 0; peer < RecordNetwork::kHolders; ++peer) {
+    if (peer != old && peer != asked) {
+      network.crash(peer);
+    }
+  }
+  network.start(old);
+  world.run_for(15s);
+  ASSERT_FALSE(world.run(node().dht().force_recovery()).failure);
+
+  EXPECT_TRUE(std::ranges::all_of(kept, [this](uint32_t number) { return is_live(number); }));
+  const auto record = world.run(node().records().read(RecordQuery::of(id_of(made_up_image(removed))), soon()));
+  EXPECT_FALSE(record && record->live());
+}
+
 TEST_P(AfterRecovery, AnImageThatAnOldCopyHasCanBePublishedAgainOrReplacedAtOnce) {
   const std::vector<uint32_t> numbers = revive();
   const std::vector<uint32_t> again(numbers.begin(), numbers.begin() + 4);
