@@ -1,4 +1,4 @@
-# A merge lets an unfinished replacement lose an acknowledged edit (open)
+# A merge let an unfinished replacement lose an acknowledged edit
 
 **Found by** the promise check at d43f1070, as `run --wide --partitions --peers 16 --seed 8000402 --rate 25 --faults recover_beside_live_holders online_restore`. A seed does not repeat the timing.
 Other jobs starved that run from about 90 s on, but a backup at 85 s already shows the fault.
@@ -15,9 +15,24 @@ The catalogue kept the old listing with the edited rights. It showed as `lost` 1
 | the replacement's tombstone, in the record | 482 | …819 |
 | the edit, only in the catalogue | 488 | …822 |
 
-Within one network the edit outlives that tombstone, and the replacement must read the texts again. But against a tombstone, `merge_into` in `absorb_merge.cpp` ranks a listing by its publish, so that an edit undoes no removal.
-It does that for a replacement's tombstone too. The new image's first holder probably sent the tombstone to the rebuilt range, which had no edit to object with.
+Within one network the edit outlives that tombstone, and the replacement must read the texts again. But against a tombstone, `merge_into` in `absorb_merge.cpp` ranked a listing by its publish, so that an edit undoes no removal.
+It did that for a replacement's tombstone too. The new image's first holder probably sent the tombstone to the rebuilt range, which had no edit to object with.
 
-**No fix was tried.** A tombstone that `counts_as_replaced` should probably be compared with the listing's own rank. `tests/models/absorbing.py` needs that case first. We did not trace why the removal left the catalogue's entry.
+The tester of recoveries, a model, then repeated the loss by a second way, in 3 of 3 runs. A merge stored the edited listing without its `origin` and `edited_at`, so the repeated replacement took it for an unrelated one.
+A merge of the new listing dropped its tombstones and `inherited`, to the same effect.
 
-**Test.** None yet.
+**Fix.** A carried tombstone says so, and a merge ranks it against the edit itself. A merged listing keeps `inherited`, and a bit for each part that was ever edited.
+`catch_up` counts those parts as edited by the merge. Where the tombstones are gone, it finds the old listing by ranks.
+
+| other option | why not |
+| --- | --- |
+| Rank every replacement's tombstone against the edit | An edit on another fork would bring back an image whose replacement was acknowledged |
+| Keep `origin` and `edited_at` | They are versions, which mean nothing in a new network |
+| A stamp for each text | It is exact, but every writer would have to keep them, and those of version 0.5.0 do not |
+
+**Cost.** Up to 5 bytes in a catalogue's entry, and 3 in a carried tombstone. Peers of version 0.5.0 drop the fields, and merge as before.
+
+**Not covered.** The bits do not say when a text was edited. So if a replacement has several old listings, a text that was edited long before can win over another listing's.
+An edit whose stamp is below the tombstone's still loses, if a merge compares the two. `tests/models/absorbing.py` has no `busy` replacements. We did not trace why the removal in the first run left the catalogue's entry.
+
+**Tests.** `UnfinishedReplacement.*`.

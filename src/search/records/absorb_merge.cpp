@@ -54,9 +54,12 @@ LooseStatement combine(LooseStatement later, const LooseStatement& earlier) {
 // Of one entry name. False if a listing is in doubt.
 bool merge_into(LooseStatement& kept, const LooseStatement& offered) {
   const bool are_listings = kept.is_listing() && offered.is_listing();
-  const auto order = offered.statement.signature() == kept.statement.signature()
+  // An edit outlives a replacement that was not carried through, so that the next one can take it over.
+  const bool edits_count = are_listings || kept.statement.carried() || offered.statement.carried();
+  const bool are_the_same = offered.statement.signature() == kept.statement.signature();
+  const auto order = are_the_same
                          ? std::partial_ordering::equivalent
-                         : compare(offered, kept, are_listings ? &LooseStatement::rank : &LooseStatement::rank_of_fate);
+                         : compare(offered, kept, edits_count ? &LooseStatement::rank : &LooseStatement::rank_of_fate);
   if (order == kInDoubt) {
     return !kept.is_listing() && !offered.is_listing();
   }
@@ -64,6 +67,8 @@ bool merge_into(LooseStatement& kept, const LooseStatement& offered) {
     kept = order > 0 ? combine(offered, kept) : combine(kept, offered);
   } else if (order > 0) {
     kept = offered;
+  } else if (are_the_same && !offered.statement.carried()) {
+    kept.statement.clear_carried();
   }
   return true;
 }

@@ -300,6 +300,7 @@ void AbsorbRun::add_named(dht::Batch& batch, const Plan& plan, const std::string
   if (before != nullptr && wanted.is_listing()) {
     wanted.statement.set_origin(static_cast<uint64_t>(before->origin));
   }
+  *wanted.statement.mutable_edited_at() = edits_by_merge(wanted.statement, version);
   batch.add({id.key, name, version, wanted.statement.SerializeAsString()});
   if (wanted.statement.has_thumbnail()) {
     batch.add({id.key, layout::slot_name(layout::kThumbnailKind, id, slot_of(name)), version, wanted.thumbnail});

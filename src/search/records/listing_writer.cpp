@@ -230,7 +230,7 @@ dht::Batch ListingWriter::sign(PublishJob& job, dht::Version version, std::optio
 dht::Batch ListingWriter::tombstones_of(const PublishJob& job) const {
   Namesakes ended = job.replaced;
   ended.versions.insert(job.replaced_earlier.versions.begin(), job.replaced_earlier.versions.end());
-  dht::Batch tombstones = names_.first_tombstones(job.edit.name, ended, {.stamp = job.stamp});
+  dht::Batch tombstones = names_.first_tombstones(job.edit.name, ended, {.stamp = job.stamp, .carried = true});
   size_t count = ended.versions.size();
   for (const dht::Entry& kept : job.kept_tombstones()) {
     const std::optional<layout::ParsedName> name = layout::parse_name(kept);

@@ -33,6 +33,18 @@ bool has_ended(const OwnListing& carrier, ImageId id, const OwnListing& listing)
   return false;
 }
 
+// After a merge its origin is that merge's version, and may be later than a tombstone that its edits have outlived.
+bool may_have_outlived(const OwnListing& listing, dht::Version tombstone) {
+  const bool came_by_merge = listing.rank.version != listing.version || listing.published.version < listing.origin;
+  return listing.origin <= tombstone || (came_by_merge && listing.edits != Edits());
+}
+
+void take_over_edits(OwnListing& successor, OwnListing& old, dht::Version after) {
+  successor.label.copy_from(old.label, successor.inherited & old.edits.texts_after(after));
+  successor.label.thumbnail_withdrawn |= old.label.thumbnail_withdrawn && old.edits.withdrawal > after;
+  old.label = successor.label;
+}
+
 // An edit that overlaps a replacement can keep the old listing alive. This gives both listings the label that the
 // successor would have if the edit had come first. Returns those that it took over from, with their tombstones'
 // versions.
@@ -42,15 +54,22 @@ std::map<ImageId, dht::Version> catch_up(ImageId id, std::map<ImageId, OwnListin
   for (const dht::Entry& tombstone : successor.replaces) {
     const std::optional<layout::ParsedName> name = layout::parse_name(tombstone);
     const auto found = name ? listings.find(name->id) : listings.end();
-    if (found == listings.end() || found->second.origin > tombstone.version ||
+    if (found == listings.end() || !may_have_outlived(found->second, tombstone.version) ||
         has_ended(found->second, id, successor)) {
       continue;
     }
     predecessors.emplace(found->first, tombstone.version);
     if (OwnListing& old = found->second; old.version > tombstone.version) {
-      successor.label.copy_from(old.label, successor.inherited & old.edits.texts_after(tombstone.version));
-      successor.label.thumbnail_withdrawn |= old.label.thumbnail_withdrawn && old.edits.withdrawal > tombstone.version;
-      old.label = successor.label;
+      take_over_edits(successor, old, tombstone.version);
+    }
+  }
+  // A merge has dropped its tombstones, so only ranks tell which listings were there before it, and were edited since.
+  if (successor.replaces.empty() && successor.inherited.any()) {
+    for (auto& [old_id, old] : listings) {
+      if (old.published < successor.published && successor.published < old.rank && old.edits != Edits()) {
+        predecessors.emplace(old_id, dht::Version::none);
+        take_over_edits(successor, old, dht::Version::none);
+      }
     }
   }
   return predecessors;
@@ -265,6 +284,10 @@ Task<std::optional<OwnListing>> Names::read_last(std::string name, ImageId id, d
   }
   if (listed.version > listing.version && is_ahead(listed, record->own, name)) {
     listing = {.label = std::move(listed.label), .version = listed.version};
+    // Any of its parts may be the one that was last edited.
+    if (listing.label.name == name) {
+      listing.edits = {{listed.version, listed.version, listed.version}, listed.version};
+    }
   }
   listing.rank.stamp = std::max(listing.rank.stamp, record->own.latest_stamp());
   co_return listing;

@@ -8,6 +8,9 @@ namespace mosaic::search {
 
 namespace {
 
+// The texts and the withdrawal.
+constexpr int kEditableParts = Label::kTexts.size() + 1;
+
 std::string signed_bytes(const dht::Entry& entry, const wire::Statement& statement) {
   std::string bytes;
   if (statement.stamp() != 0) {
@@ -33,6 +36,14 @@ void add_signed(dht::Batch& batch, const PublisherKey& key, dht::Entry entry, wi
   batch.add(entry);
 }
 
+uint32_t edited_parts_of(const wire::Statement& listing) {
+  uint32_t parts = listing.edited_parts();
+  for (int part = 0; part < std::min(listing.edited_at_size(), kEditableParts); ++part) {
+    parts |= listing.edited_at(part) != 0 ? 1U << part : 0;
+  }
+  return parts;
+}
+
 }  // namespace
 
 EncodedEdits encode_edits(const Edits& edits) {
@@ -47,11 +58,22 @@ EncodedEdits encode_edits(const Edits& edits) {
 }
 
 Edits parse_edits(const EncodedEdits& encoded) {
-  if (std::cmp_not_equal(encoded.size(), Label::kTexts.size() + 1)) {
+  if (encoded.size() != kEditableParts) {
     return {};
   }
   const auto at = [&](int index) { return dht::Version{encoded.Get(index)}; };
   return {.texts = {at(0), at(1), at(2)}, .withdrawal = at(3)};
+}
+
+EncodedEdits edits_by_merge(const wire::Statement& listing, dht::Version stored_at) {
+  if (listing.edited_parts() == 0) {
+    return {};
+  }
+  EncodedEdits encoded;
+  for (int part = 0; part < kEditableParts; ++part) {
+    encoded.Add(((listing.edited_parts() >> part) & 1U) != 0 ? static_cast<uint64_t>(stored_at) : 0);
+  }
+  return encoded;
 }
 
 wire::Rank encode_rank(Rank rank) {
@@ -97,6 +119,9 @@ wire::Statement portable(const wire::Statement& statement, dht::Version stored_a
   kept.set_withdrawal_stamp(statement.withdrawal_stamp());
   kept.set_withdrawn_by_merge(statement.withdrawn_by_merge());
   kept.set_past(statement.past());
+  kept.set_inherited(statement.inherited());
+  kept.set_edited_parts(edited_parts_of(statement));
+  kept.set_carried(statement.carried());
   return kept;
 }
 
@@ -163,6 +188,7 @@ void add_tombstone(dht::Batch& batch, const PublisherKey& key, ImageId id, dht::
   statement.set_removed(true);
   statement.set_stamp(static_cast<uint64_t>(tombstone.stamp));
   statement.set_claim(static_cast<uint64_t>(tombstone.claim));
+  statement.set_carried(tombstone.carried);
   if (tombstone.only_after) {
     *statement.mutable_only_after() = encode_rank(*tombstone.only_after);
   }

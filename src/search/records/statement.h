@@ -67,6 +67,8 @@ struct NewTombstone {
   std::optional<Rank> only_after;
   // It is refused if it would end more than this.
   std::optional<Reading> reading;
+  // It travels with the listing that replaces the one that it ends.
+  bool carried = false;
 };
 
 // Adds its thumbnail too. `record` must be sent in the same write.
@@ -83,6 +85,8 @@ inline void add_tombstone(dht::Batch& batch, const PublisherKey& key, ImageId id
 using EncodedEdits = google::protobuf::RepeatedField<uint64_t>;
 EncodedEdits encode_edits(const Edits& edits);
 Edits parse_edits(const EncodedEdits& encoded);
+// What was edited before a merge counts as edited by the merge. REQUIRES: the listing is portable.
+EncodedEdits edits_by_merge(const wire::Statement& listing, dht::Version stored_at);
 
 wire::Rank encode_rank(Rank rank);
 Rank parse_rank(const wire::Rank& encoded);
