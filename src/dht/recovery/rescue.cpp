@@ -69,8 +69,10 @@ Task<> Rescue::look_after(Config config) {
   }
   const Survey survey = co_await surveyor_.survey(config, std::nullopt);
   std::vector<PeerInfo> holders;
-  for (const auto& reply : survey.replies | std::views::take(config.count(Role::serving))) {
-    if (reply) {
+  for (size_t seat = 0; seat < config.count(Role::serving); ++seat) {
+    // An emptied folder answers for the seat at its address.
+    const std::optional<wire::SurveyReply>& reply = survey.replies[seat];
+    if (reply && from_wire(reply->peer()).id == config.members[seat].peer.id) {
       holders.push_back(from_wire(reply->peer()));
     }
   }

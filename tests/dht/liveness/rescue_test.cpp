@@ -57,6 +57,22 @@ TEST_P(LastCopy, IsAlsoAfterARestart) {
   expect_recovery_without_any_holder();
 }
 
+TEST_P(LastCopy, IsAlsoBesideAHolderThatHasReturnedWithAnEmptyFolder) {
+  TestPeer& emptied = *network.holders(kKey).front();
+  emptied.kill();
+  emptied.disk = {};
+  emptied.options.contacts = {last.host.address()};
+  network.world.fabric().heal();
+  std::ranges::for_each(lost, [](TestPeer* peer) {
+    if (peer->running) {
+      peer->kill();
+    }
+  });
+  emptied.start();
+  network.world.run_for(45s);
+  EXPECT_GE(std::ranges::count_if(network.live(), [](TestPeer* peer) { return peer->stores(kKey); }), 3);
+}
+
 class LastCopyAmongFew : public LastCopy {};
 INSTANTIATE_TEST_SUITE_P(Peers, LastCopyAmongFew, ::testing::Values(24));
 
