@@ -219,7 +219,7 @@ Task<bool> ForcedRecovery::is_stuck(Muster::Known range, const std::vector<PeerI
   co_return replicas_.at(config) != nullptr && !(survey.is_quorum(config) && has_data);
 }
 
-void ForcedRecovery::rebuild(const Config& config, Era era, const Muster::Findings& findings) {
+Config ForcedRecovery::rebuild(const Config& config, Era era, const Muster::Findings& findings) {
   const std::vector<PeerInfo> survivors = heirs_of(config, findings);
   context_.runtime.log.warn(fmt::format("range {}: rebuilt by the operator from the disks of {} peers",
                                         config.range.text(), survivors_of(config, findings).size()));
@@ -235,6 +235,7 @@ void ForcedRecovery::rebuild(const Config& config, Era era, const Muster::Findin
   wire::Configs rebuilt;
   *rebuilt.add_configs() = to_wire(next);
   replicas_.announce(rebuilt, survivors);
+  return next;
 }
 
 Task<ForcedRecovery::Diagnosis> ForcedRecovery::examine(std::vector<Range> suspects) {
@@ -350,12 +351,23 @@ Task<Recovery> ForcedRecovery::run() {
     context_.runtime.log.warn(fmt::format(
         "the network goes on with the {} peers that answered. Any other peer or client needs `mosaic peer --rejoin`",
         findings.present.size()));
+    // Gossip blames nobody while so many are silent, and ranges would look for holders among the dead.
+    for (const Address address : findings.absent) {
+      if (const std::optional<PeerInfo> dead = context_.directory.peers().at_address(address)) {
+        context_.directory.report_gone(*dead);
+      }
+    }
   }
   const Era era = next_era(stuck, findings);
-  for (const Config& config : stuck) {
-    rebuild(config, era, findings);
+  std::vector<Config> rebuilt;
+  std::ranges::transform(stuck, std::back_inserter(rebuilt),
+                         [&](const Config& config) { return rebuild(config, era, findings); });
+  std::optional<Address> silent = co_await muster_.recall(needed, new_root);
+  if (!silent) {
+    // Announcements can be lost, and nothing else tells a range of which this peer is no member.
+    silent = co_await muster_.teach(std::move(rebuilt));
   }
-  if (const std::optional<Address> silent = co_await muster_.recall(needed, new_root)) {
+  if (silent) {
     recovery.failure = fmt::format(
         "the recovery is unfinished: the peer at {} fell silent or could not write to its disk while the ranges were "
         "being rebuilt. Bring that peer back. If you run this again without it, what only it holds is missing until it "

@@ -35,7 +35,7 @@ class ForcedRecovery {
   // Cuts `part` into ranges, each with the newest that is known of it. That has no members if nothing is.
   void divide(Range part, const Muster::Findings& findings, std::vector<Muster::Known>& ranges) const;
   Task<bool> is_stuck(Muster::Known range, const std::vector<PeerInfo>* present);
-  void rebuild(const Config& config, Era era, const Muster::Findings& findings);
+  Config rebuild(const Config& config, Era era, const Muster::Findings& findings);
   Task<bool> has_quorum(Config config);
   Task<> decline_unless_stuck();
 

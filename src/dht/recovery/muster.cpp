@@ -30,6 +30,7 @@ constexpr size_t kSampled = 64;
 constexpr int kMostPasses = 4;
 // It leaves room for millions of recoveries that each outbid the last.
 constexpr uint64_t kRootsToDrawFrom = uint64_t{1} << 40;
+constexpr size_t kTaughtAtOnce = 32;
 constexpr int kMaxRangesInMessage = 4096;
 constexpr std::string_view kEraNote = "highest-era";
 
@@ -119,8 +120,9 @@ std::map<PeerId, PeerInfo> promising_voters(const Replicas& replicas, Time now) 
 }
 
 // Calls to the dead use up the account that pays for resends. So this starts further calls, which it need not pay for.
-Task<std::optional<wire::MusterReply>> keep_calling(Context* context, transport::Contact contact, std::string question,
-                                                    Duration timeout) {
+template <typename Answer>
+Task<std::optional<Answer>> keep_calling(Context* context, transport::Contact contact, transport::Method method,
+                                         std::string question, Duration timeout) {
   const Time until = context->now() + timeout;
   const Promise<std::optional<transport::Reply>> ended(context->clock());
   std::vector<transport::Rpc::Call> calls;
@@ -129,7 +131,7 @@ Task<std::optional<wire::MusterReply>> keep_calling(Context* context, transport:
     const transport::CallOptions options{.timeout = std::max(until - context->now(), Duration()),
                                          .resend = calls.empty() && timeout > kGapBetweenCalls};
     calls.push_back(
-        context->rpc.start(contact, method::kMuster, question, options,
+        context->rpc.start(contact, method, question, options,
                            [ended](std::optional<transport::Reply> reply) { ended.set(std::move(reply)); }));
     if (options.timeout > kGapBetweenCalls) {
       next_call.set(context->now() + kGapBetweenCalls, call);
@@ -137,7 +139,7 @@ Task<std::optional<wire::MusterReply>> keep_calling(Context* context, transport:
   };
   call();
   const std::optional<transport::Reply> reply = co_await ended.future();
-  if (wire::MusterReply answer; reply && answer.ParseFromString(reply->body)) {
+  if (Answer answer; reply && answer.ParseFromString(reply->body)) {
     co_return answer;
   }
   co_return std::nullopt;
@@ -339,7 +341,8 @@ Task<> Muster::ask(transport::Contact contact, Round* round) {
       round->awaited_until[contact.address] = round->began + kSilenceOfTheLive - silence;
     }
   }
-  while (const auto reply = co_await keep_calling(&context_, contact, question.SerializeAsString(), timeout)) {
+  while (const auto reply = co_await keep_calling<wire::MusterReply>(&context_, contact, method::kMuster,
+                                                                     question.SerializeAsString(), timeout)) {
     const PeerInfo peer = from_wire(reply->peer());
     round->present[peer.id] = peer;
     round->absent.erase(contact.address);
@@ -395,6 +398,24 @@ Task<std::optional<Address>> Muster::invite(std::vector<PeerInfo> peers, uint64_
     const std::optional<Address> silent = co_await recall(peers, root);
     if (silent || root == 0 || context_.now() - began < kInvitationsFresh || round == kMostInvitations) {
       co_return silent;
+    }
+  }
+}
+
+Task<std::optional<Address>> Muster::teach(std::vector<Config> rebuilt) {
+  std::optional<Address> silent;
+  co_await in_turns(context_.clock(), rebuilt.size(), kTaughtAtOnce,
+                    [&](size_t i) { return teach_members(std::move(rebuilt[i]), &silent); });
+  co_return silent;
+}
+
+Task<> Muster::teach_members(Config config, std::optional<Address>* silent) {
+  wire::Configs lesson;
+  *lesson.add_configs() = to_wire(config);
+  for (const Member& member : config.members) {
+    if (!*silent && !co_await keep_calling<wire::LearnReply>(&context_, member.peer.contact(), method::kLearn,
+                                                             lesson.SerializeAsString(), kTimeoutOnceHeard)) {
+      *silent = member.peer.address;
     }
   }
 }

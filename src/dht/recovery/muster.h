@@ -84,6 +84,8 @@ class Muster {
   Task<std::optional<Address>> recall(std::vector<PeerInfo> peers, uint64_t invitation);
   // Likewise, but again after a round so slow that a peer may have restarted and dropped its invitation.
   Task<std::optional<Address>> invite(std::vector<PeerInfo> peers, uint64_t root);
+  // Returns a member of one of these that stays silent. Otherwise all members have them on their disks.
+  Task<std::optional<Address>> teach(std::vector<Config> rebuilt);
 
   // Call it about once a second. Routes are not stored, so this keeps their highest era for later runs.
   void note_highest_era();
@@ -97,6 +99,7 @@ class Muster {
   Task<Findings> ask_for_unserved(Round* round);
   // Returns one that has not answered in full.
   Task<std::optional<Address>> ask_again(std::vector<PeerInfo> peers, Round* round);
+  Task<> teach_members(Config config, std::optional<Address>* silent);
   Task<> ask_all(std::vector<transport::Contact> contacts, Round* round);
   Task<> ask(transport::Contact contact, Round* round);
 

@@ -446,6 +446,16 @@ TEST(ForcedRecovery, CallsASurvivorThatItOnlyRemembers) {
   network.expect_nothing_lost();
 }
 
+TEST(ForcedRecovery, LetsAFewSurvivorsOfManyFindEachOther) {
+  TestNetwork network(170);
+  std::ranges::for_each(network.peers | std::views::drop(5), &TestPeer::kill);
+  network.world.run_for(12s);
+  ASSERT_EQ(network.world.run(network.peers[0].dht().force_recovery()).failure, std::nullopt);
+  network.world.run_for(20s);
+  network.put_many(500);
+  network.expect_nothing_lost();
+}
+
 TEST(ForcedRecovery, AfterAPowerCutStartsALaterEraThanTheLastOneDid) {
   TestNetwork network(4);
   std::ranges::for_each(network.peers | std::views::drop(2), &TestPeer::kill);
