@@ -121,8 +121,14 @@ Merged merge(const LooseStatements& kept, const LooseStatements& offered) {
   // A publisher's wide tombstone sorts before the rest of its entries.
   for (auto& [name, statement] : by_name) {
     const auto wide = merged.statements.find(wide_name_of(name));
-    const auto order =
+    auto order =
         wide == merged.statements.end() ? std::partial_ordering::greater : compare_fates(statement, wide->second);
+    // The offer may have the same tombstone, and the statement's own past.
+    if (const auto same = offered.find(wide_name_of(name));
+        order == kInDoubt && same != offered.end() &&
+        same->second.statement.signature() == wide->second.statement.signature()) {
+      order = compare_fates(statement, same->second);
+    }
     // If both come with the offer, its network has already let the listing stand.
     if (order >= 0 || (order == kInDoubt && !kept.contains(name) && !kept.contains(wide->first))) {
       merged.statements.emplace(name, std::move(statement));

@@ -93,8 +93,9 @@ void AbsorbRun::heed_unsigned_entry(const std::string& name, std::string_view ca
     texts.thumbnail_withdrawn = false;
     return texts;
   };
+  const bool was_edited_since = offered->second.rank().stamp != Stamp::none;
   if (label.has_value() != offered->second.is_listing() ||
-      (label && texts_of(*label) != texts_of(offered->second.statement.label()))) {
+      (label && !was_edited_since && texts_of(*label) != texts_of(offered->second.statement.label()))) {
     ++undecided_by_catalogues_;
     offer_.statements.erase(name);
     offer_.slots.erase(name);

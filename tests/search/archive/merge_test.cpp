@@ -175,6 +175,32 @@ TEST_F(Unstamped, NoCopyUndoesTheNetworksOwnRemoval) {
   EXPECT_EQ(network.texts(1), Texts());
 }
 
+TEST_F(Unstamped, AnEditFromAnotherPastCounts) {
+  for (const bool was_once_removed : {false, true}) {
+    CopiedItem edited = was_once_removed ? removal(7, 80, std::nullopt) : CopiedItem{.lineage = 7};
+    record.add_to(edited.entries, dht::Version{100});
+    add_listing(edited.entries, key, record, dht::Version{100},
+                {.label = {.name = "a", .title = "edited"},
+                 .stamp = Stamp{1000},
+                 .published = Rank{.version = dht::Version{90}}});
+
+    BackedUpNetwork network;
+    if (was_once_removed) {
+      network.restore({removal(8, 80, std::nullopt), listing(8, 90)});
+    } else {
+      // Only the catalogue's entry is left, which has no signature.
+      const auto slot = layout::Slot::of(key.id(), "a");
+      dht::Batch entry;
+      entry.add(
+          {layout::catalogue_key(record.id, slot), layout::catalogue_name(layout::kCatalogueKind, record.id, slot),
+           dht::Version{uint64_t{1} << dht::kTicketBits}, "\1" + layout::encode_label({.name = "a", .title = "90"})});
+      network.world.run(network.node(kOurs).dht().write(entry, {.deadline = network.soon()}));
+    }
+    EXPECT_EQ(network.restore({edited}).undecided, 0);
+    EXPECT_EQ(network.texts(1), Texts{"a=edited"});
+  }
+}
+
 TEST_F(Unstamped, AListingOfAnotherPastUndoesNoRemoval) {
   for (const std::optional<std::string>& name : both_removals) {
     BackedUpNetwork network;
