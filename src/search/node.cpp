@@ -41,7 +41,8 @@ struct Node::Parts {
         searcher(runtime, dht.admission(), dht.directory(), dht.reads(), index, records, blocks) {
     rpc.limit_upload(options.upload_bytes_per_second);
     dht.admission().limit_upload(options.upload_bytes_per_second);
-    repair_marks.also_mend_while([this](dht::Key key) { return notices.is_awaited(key); });
+    repair_marks.also_mend_while([this](dht::Range keys) { return notices.is_awaited(keys); });
+    notices.on_notice([this] { recovery_repair.watch(); });
     dht.reads().withhold(kNoteService, [this](dht::Key key) { return repair_marks.awaits_hand_in(key); });
     sweeping.spawn(sweep_leftovers(&runtime.clock, &dht, &store, &index));
   }

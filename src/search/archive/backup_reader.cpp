@@ -147,8 +147,13 @@ Task<wire::ExportReply> BackupReader::serve(Request request) {
   const auto is_whole = [&] {
     // Too few survivors can save no removal, and must still be able to copy what they have.
     const bool awaits_removals = marks_.lacks(RepairStep::removals, key) && dht_.holder_count(key) >= dht::kMinCopies;
-    return dht_.is_current(key) && !marks_.awaits_hand_in(key) && !awaits_removals &&
-           !(request.scope() == Request::SHARD && marks_.lacks(RepairStep::catalogue, key));
+    // A record that is owed to any range may belong in this shard.
+    const bool awaits_entries =
+        marks_.lacks(RepairStep::catalogue, key) || !dht_.directory().peers().owing_records().empty();
+    // A page may run to the end of the range.
+    const std::optional<dht::Holding> held = dht_.holding(key);
+    return held && dht_.is_current(key) && !marks_.awaits_hand_in(held->range) && !awaits_removals &&
+           !(request.scope() == Request::SHARD && awaits_entries);
   };
   wire::ExportReply reply;
   const bool is_confirmed = co_await dht_.confirm(key);

@@ -12,7 +12,6 @@
 namespace mosaic::search {
 namespace {
 
-constexpr transport::Method kNotice{60, transport::Priority::control};
 // A holder that is new or has restarted knows no notice for this long.
 constexpr Duration kRenewalInterval = 500ms;
 constexpr Duration kRoutesPoll = 20ms;
@@ -41,8 +40,8 @@ HandInNotices::HandInNotices(Clock& clock, Log& log, transport::Rpc& rpc, dht::D
   rpc.serve(kNotice, [this](const transport::Request& request) { take(request); });
 }
 
-bool HandInNotices::is_awaited(dht::Key key) const {
-  const auto has_key = [key](dht::Range range) { return range.contains(key); };
+bool HandInNotices::is_awaited(dht::Range keys) const {
+  const auto has_key = [keys](dht::Range range) { return range.overlaps(keys); };
   return std::ranges::any_of(owed_, has_key) ||
          std::ranges::any_of(taken_ | std::views::values, [&](const Notice& notice) {
            return std::ranges::any_of(notice.ranges, has_key) && clock_.now() < notice.lapses_at;
@@ -69,6 +68,7 @@ void HandInNotices::take(const transport::Request& request) {
     }
   }
   declare();
+  on_notice_();
   request.reply({});
 }
 

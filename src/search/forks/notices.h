@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 #include <vector>
@@ -15,10 +16,14 @@ namespace mosaic::search {
 // Any search can miss an image whose record is owed, whichever ranges it asks. So that goes into the directory too.
 class HandInNotices {
  public:
+  static constexpr transport::Method kNotice{60, transport::Priority::control};
+
   HandInNotices(Clock& clock, Log& log, transport::Rpc& rpc, dht::Dht& dht);
 
-  // Whether some peer has yet to hand in for the key, this one included.
-  bool is_awaited(dht::Key key) const;
+  // Whether some peer has yet to hand in for any of the keys, this one included.
+  bool is_awaited(dht::Range keys) const;
+  // `handler` runs at each notice from another peer.
+  void on_notice(std::function<void()> handler) { on_notice_ = std::move(handler); }
   // Replaces this peer's notice, which is renewed from then on.
   void announce(std::set<dht::Range> owed, bool owes_records);
 
@@ -48,6 +53,7 @@ class HandInNotices {
   // They have had a notice, and are told of its end too.
   std::set<dht::PeerId> told_;
   uint64_t sent_ = 0;
+  std::function<void()> on_notice_ = [] {};
   Timer next_declaration_{clock_};
   TaskScope sending_;
   TaskScope renewing_;

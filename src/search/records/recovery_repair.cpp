@@ -132,9 +132,15 @@ void RecoveryRepair::look_for_unsaved_removals(const Rebuild& rebuild) {
 }
 
 void RecoveryRepair::start() {
-  if (tasks_.size() == 0) {
-    tasks_.spawn(watch_ranges());
-    tasks_.spawn(spot_checks_.keep_checking());
+  watch();
+  if (checking_.size() == 0) {
+    checking_.spawn(spot_checks_.keep_checking());
+  }
+}
+
+void RecoveryRepair::watch() {
+  if (watching_.size() == 0) {
+    watching_.spawn(watch_ranges());
   }
 }
 
@@ -146,6 +152,7 @@ Task<> RecoveryRepair::watch_ranges() {
       const std::optional<Rebuild> rebuild = marks_.rebuild_at(held.range.first);
       const bool holds =
           std::ranges::count(held.serving, dht_.self()) + std::ranges::count(held.filling, dht_.self()) > 0;
+      is_mending |= holds && marks_.awaits_hand_in(held.range);
       if (!rebuild || held.outdated || !holds) {
         continue;
       }

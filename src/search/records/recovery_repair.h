@@ -24,6 +24,9 @@ class RecoveryRepair {
   // peer does not lead the key, or ceases to.
   Task<bool> finish_again(dht::Key image);
 
+  // From now on, this peer's row says whether any range that it holds is mending.
+  void watch();
+
   const RepairCounters& counters() const { return steps_.counters(); }
 
  private:
@@ -59,6 +62,8 @@ class RecoveryRepair {
   // Those that are being followed, or whose marks this run has saved.
   std::set<CourseId> begun_;
   TaskScope tasks_;
+  TaskScope watching_;
+  TaskScope checking_;
 };
 
 }  // namespace mosaic::search

@@ -51,8 +51,9 @@ class RepairMarks {
   // Whether this peer's copy of the key may lack what the step brings.
   bool lacks(RepairStep step, dht::Key key);
   // Such keys lack everything, since an overruled copy is being handed in. It is asked at every lookup.
-  void also_mend_while(std::function<bool(dht::Key)> is_awaited) { is_awaited_ = std::move(is_awaited); }
-  bool awaits_hand_in(dht::Key key) const { return is_awaited_ && is_awaited_(key); }
+  void also_mend_while(std::function<bool(dht::Range)> is_awaited) { is_awaited_ = std::move(is_awaited); }
+  bool awaits_hand_in(dht::Range keys) const { return is_awaited_ && is_awaited_(keys); }
+  bool awaits_hand_in(dht::Key key) const { return awaits_hand_in(dht::Range::around(key, dht::Range::kMaxDepth)); }
 
   // Whether this store has the mark of the range, or of one around it.
   bool has_taken(RepairStep step, const Rebuild& rebuild);
@@ -61,7 +62,7 @@ class RepairMarks {
  private:
   dht::Dht& dht_;
   storage::DiskStore& store_;
-  std::function<bool(dht::Key)> is_awaited_;
+  std::function<bool(dht::Range)> is_awaited_;
   // A step is never undone, so lookups need not search the store.
   std::set<std::pair<Rebuild, RepairStep>> taken_;
 };
