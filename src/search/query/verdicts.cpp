@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <numeric>
 #include <utility>
 
@@ -111,8 +112,9 @@ void Verdicts::set_distinct_votes(dht::Key image, float votes) {
 }
 
 // Without keypoints, a caption that many pictures carry looks just like a picture with many copies. The difference
-// shows when some candidate matches the rest of the query and not that part: then the part is an overlay.
-void Verdicts::discount_overlays() {
+// shows when some candidate matches the rest of the query and not that part: then the part is an overlay. But
+// that candidate may be the one with the caption, so an overlay must be small, and smaller than what it matches.
+void Verdicts::mark_overlays() {
   if (compared_.size() <= kOverlaySharers) {
     return;
   }
@@ -123,26 +125,22 @@ void Verdicts::discount_overlays() {
     }
   }
   const auto is_shared = [&](const vision::CodeMatch& match) { return sharers[match.query] >= kOverlaySharers; };
-  bool has_overlay = false;
   double best_rest = 0;
   for (const Compared& compared : compared_) {
-    const double shared = weight_where(compared.matches, is_shared);
-    const double rest = total_weight(compared.matches) - shared;
-    has_overlay = has_overlay || (shared < kSimilarWeight && rest >= kLeastRestWeight);
-    best_rest = std::max(best_rest, rest);
+    if (weight_where(compared.matches, is_shared) < kSimilarWeight) {
+      best_rest = std::max(best_rest, weight_where(compared.matches, std::not_fn(is_shared)));
+    }
   }
+  if (best_rest < kLeastRestWeight) {
+    return;
+  }
+  const double most_weight = std::min(best_rest, kMostLetteringShare * static_cast<double>(sharers.size()));
   for (Compared& compared : compared_) {
-    if (!has_overlay || count_matched(compared.matches) >= kLeastShareOfPart * compared.record.descriptor_count) {
-      continue;
-    }
-    // The whole overlay counts for a likeness, and for more only as far as the rest matches too.
     const double shared = weight_where(compared.matches, is_shared);
-    const double rest = total_weight(compared.matches) - shared;
-    const auto discount = static_cast<float>(
-        std::max(kSimilarWeight / std::max(shared, kSimilarWeight), rest >= kLeastRestWeight ? rest / best_rest : 0));
-    for (vision::CodeMatch& match : compared.matches) {
-      match.weight *= is_shared(match) ? discount : 1;
-    }
+    compared.rests_on_overlay =
+        shared < most_weight &&
+        total_weight(compared.matches) - shared + std::min(shared, kSimilarWeight) < kCopyWeight &&
+        count_matched(compared.matches) < kLeastShareOfPart * compared.record.descriptor_count;
   }
 }
 
@@ -170,7 +168,8 @@ std::optional<SearchResult> Verdicts::judge_by_codes(const Compared& compared) c
     return std::nullopt;
   }
   SearchResult result{.matched_descriptors = count_matched(compared.matches)};
-  if (weight >= kCopyWeight && (compared.distinct_votes >= kCopyDistinctVotes || share >= kCopyShare) &&
+  if (weight >= kCopyWeight && !compared.rests_on_overlay &&
+      (compared.distinct_votes >= kCopyDistinctVotes || share >= kCopyShare) &&
       (share >= kMostLetteringShare ||
        vision::uniqueness(query_.body.codes, compared.matches) >= kLeastCopyUniqueness)) {
     result.match = Match::copy;
@@ -195,6 +194,11 @@ SearchResult Verdicts::judge_twin(const Compared& compared, const std::optional<
   return result;
 }
 
+size_t Verdicts::count_unbeatable() const {
+  return std::ranges::count_if(compared_,
+                               [this](const Compared& one) { return one.is_twin || one.record.id == query_.id; });
+}
+
 std::vector<dht::Key> Verdicts::copies() const {
   std::vector<dht::Key> images;
   for (const SearchResult& result : Verdicts(*this).results()) {
@@ -207,7 +211,7 @@ std::vector<dht::Key> Verdicts::copies() const {
 }
 
 std::vector<SearchResult> Verdicts::results() && {
-  discount_overlays();
+  mark_overlays();
   std::vector<SearchResult> results;
   for (Compared& compared : compared_) {
     std::optional<SearchResult> result;

@@ -43,6 +43,8 @@ class Verdicts {
     // It differs from the query in one descriptor at most, as far as codes can tell.
     bool is_twin = false;
     float distinct_votes = 0;
+    // Without a small part that many candidates share, it would be no copy.
+    bool rests_on_overlay = false;
   };
 
   // `query` must outlive this.
@@ -55,13 +57,15 @@ class Verdicts {
   // Says how far a record's hits stood out among all that the index holds. The most that was said counts.
   void set_distinct_votes(dht::Key image, float votes);
 
+  // The identical image and the twins, which come before all others.
+  size_t count_unbeatable() const;
   // The images that `results` would call identical or copies, sorted.
   std::vector<dht::Key> copies() const;
   // Best first, without the records that are unlike the query.
   std::vector<SearchResult> results() &&;
 
  private:
-  void discount_overlays();
+  void mark_overlays();
   std::optional<SearchResult> judge_by_geometry(const Compared& compared) const;
   std::optional<SearchResult> judge_by_codes(const Compared& compared) const;
   // Puts a twin before every other image, whatever else was found of it.
