@@ -11,7 +11,7 @@ away the features that were already made.
 that the views drive into the limit on time, or into an abort for memory. So a search's answer is first written without views, and
 counts if the process then ends in either way.
 
-**Cost.** One more serialization for each search by a picture file. A search that loses its views does not say so.
+**Cost.** One more serialization for each search by a picture file. A search that loses its views did not say so, [until later](lost-views-went-unreported.md).
 
 **Test.** `Extractor.SearchesWithoutTheViewsThatPassALimit`, which failed without the first answer. The case of memory needs 3 GB, and is
 shown by the tester's script.

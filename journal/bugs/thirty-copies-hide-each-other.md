@@ -15,6 +15,8 @@ Each that proves a copy earns eight more a reading, and each withheld one two. W
 
 **What remains.** Copies that are farther than half the background still hide each other, as they may where thousands of them make up the background itself.
 That is reasoned, and was not shown. Among 100 other images on four real peers, all 30 were found with scores of 0.62 and 0.58. With more noise, three alone were no copies either.
+A later try in the simulator did not show it either. It had ten levels of noise from 17 to 40, each with 3, 10, 30 and 300 copies. Down to scores of 0.65 every place was filled.
+At 0.61 it found 1 of 3 and 3 of 10, and 30 copies filled all ten places. Beyond that it found none, even of three, which are too few to hide each other.
 
 **Cost.** Up to two more records and one more round trip, for a picture with a common texture. A query of random descriptors still reads no record.
 

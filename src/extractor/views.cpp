@@ -10,6 +10,7 @@
 #include "extractor/refused.h"
 #include "extractor/resize.h"
 #include "vision/mirror.h"
+#include "vision/missing_views.h"
 
 namespace mosaic::extractor {
 namespace {
@@ -51,6 +52,7 @@ class Magnifier {
       } catch (const Refused&) {
         // The file could be read for publishing, so it can be searched for, with the detail that there is.
         pixels_ = kMostDetailPixels;
+        lacks_detail_ = true;
       }
     }
     const auto range = [](double start, double length, int size) {
@@ -66,11 +68,14 @@ class Magnifier {
     return part;
   }
 
+  bool lacks_detail() const { return lacks_detail_; }
+
  private:
   const PictureFile& file_;
   uint32_t page_;
   Picture best_;
   double pixels_ = kWorkingPixels;
+  bool lacks_detail_ = false;
 };
 
 ptrdiff_t features_within(const Region& region, const Features& features) {
@@ -165,6 +170,9 @@ std::optional<Features> as_query(const PictureFile& file, const Picture& picture
   }
   if (wants_negative) {
     add(Kind::negative, negative_of(features), reading.region);
+  }
+  if (magnifier.lacks_detail()) {
+    vision::mark_missing_views(features);
   }
   return features;
 }

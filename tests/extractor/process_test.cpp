@@ -18,6 +18,7 @@
 #include "extractor/confine.h"
 #include "runtime/sanitizers.h"
 #include "tests/extractor/pictures.h"
+#include "vision/missing_views.h"
 
 namespace mosaic::extractor {
 namespace {
@@ -98,11 +99,13 @@ TEST(Extractor, SearchesWithoutTheViewsThatPassALimit) {
   const vision::Reading search{.purpose = vision::Reading::Purpose::exhaustive_search};
   const vision::Features whole = features_in(app::Extractor().extract(picture, search));
   ASSERT_FALSE(whole.views.empty());
+  EXPECT_FALSE(vision::has_missing_views(whole));
   for (auto limit = 10ms; !HasFailure(); limit = limit * 3 / 2) {
     const vision::Extraction found = app::Extractor({.cpu_time_limit = limit}).extract(picture, search);
     if (const auto* features = std::get_if<vision::Features>(&found)) {
       EXPECT_EQ(features->descriptors, whole.descriptors);
-      EXPECT_TRUE(features->views.empty());
+      EXPECT_EQ(features->views.size(), 1);
+      EXPECT_TRUE(vision::has_missing_views(*features));
       break;
     }
     expect_refusal(found, Kind::too_large, "longer");

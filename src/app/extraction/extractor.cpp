@@ -21,6 +21,7 @@
 #include "app/child_process.h"
 #include "runtime/sanitizers.h"
 #include "vision/features_format.h"
+#include "vision/missing_views.h"
 
 namespace mosaic::app {
 namespace {
@@ -199,10 +200,15 @@ vision::Extraction Extractor::ask(const std::filesystem::path& program, std::uni
     if (!status) {
       return vision::Refusal{Kind::busy, "this machine was too slow to read the picture in time; try again"};
     }
-    const vision::Refusal refusal = refusal_for(*status, options_);
+    vision::Refusal refusal = refusal_for(*status, options_);
     // Views only add to a search, so a picture that is past a limit only with them is searched for without.
-    const vision::Extraction fallback = vision::parse_extraction(answer_in(answer));
-    return refusal.kind != Kind::busy && std::holds_alternative<vision::Features>(fallback) ? fallback : refusal;
+    vision::Extraction fallback = vision::parse_extraction(answer_in(answer));
+    auto* features = std::get_if<vision::Features>(&fallback);
+    if (refusal.kind == Kind::busy || features == nullptr) {
+      return refusal;
+    }
+    vision::mark_missing_views(*features);
+    return fallback;
   } catch (const std::system_error& error) {
     process.reset();
     return short_of_resources(error);

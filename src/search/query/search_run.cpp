@@ -16,7 +16,6 @@ namespace {
 // A round may take this share of the time left, so that a silent holder leaves time to read records.
 constexpr int kRoundSharePercent = 70;
 
-constexpr uint8_t kFirstHits = 4;
 // For each quarter of a search's breadth, likeliest first: a deeper scan pays where there is most to find. Further
 // descriptors get the last.
 constexpr std::array<uint8_t, 3> kEfforts{12, 8, 6};
@@ -69,6 +68,10 @@ Task<Outcome<SearchAnswer>> SearchRun::answer(Time deadline) {
     round = next_round();
     if (round.empty() && demote_similar()) {
       round = next_round();
+    }
+    if (round.empty()) {
+      Crowd rest = crowd();
+      round = {.lookups = std::move(rest.to_widen), .records = std::move(rest.to_read)};
     }
   } while (!round.empty() && clock_.now() < deadline);
   // Whatever is still to do may hide a result, so the answer must show it.
@@ -132,6 +135,11 @@ SearchRun::Round SearchRun::round_for_twins() const {
   std::ranges::copy_if(twins_->candidates(), std::back_inserter(round.records),
                        [this](dht::Key image) { return shortlist_.standing(image) == Standing::unread; });
   return round;
+}
+
+Crowd SearchRun::crowd() const {
+  const bool is_decided = verdicts_.count_unbeatable() >= options_.k || options_.min_score >= kScoreOfIdenticalPart;
+  return is_decided ? Crowd() : Crowd::in(findings_, shortlist_);
 }
 
 Task<> SearchRun::run(Round round, Time deadline) {
@@ -308,6 +316,7 @@ Outcome<SearchAnswer> SearchRun::conclude() {
   answer.unverified =
       static_cast<uint32_t>(shortlist_.count(Standing::unreadable) + shortlist_.count_cut_short(findings_) +
                             std::ranges::count_if(asked_, &Asked::cut_short) + (twins_ && !twins_->complete() ? 1 : 0));
+  answer.unverified += crowd().is_cut_short ? 1 : 0;
 
   note_distinct_votes();
   answer.results = std::move(verdicts_).results();

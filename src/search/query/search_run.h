@@ -19,6 +19,7 @@
 #include "index/index.h"
 #include "index/postings/lookups.h"
 #include "search/outcome.h"
+#include "search/query/crowd.h"
 #include "search/query/preparation.h"
 #include "search/query/query.h"
 #include "search/query/shortlist.h"
@@ -93,6 +94,8 @@ class SearchRun {
   // Only a copy fills one of the places that were asked for. Returns whether some that seemed to do so do not.
   bool demote_similar();
   Round round_for_twins() const;
+  // Empty if none of its images could become a result.
+  Crowd crowd() const;
 
   Task<> run(Round round, Time deadline);
   void send(const Round& round);

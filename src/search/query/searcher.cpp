@@ -10,6 +10,7 @@
 #include "search/query/search_run.h"
 #include "search/records/record_reader.h"
 #include "search/records/write_failures.h"
+#include "vision/missing_views.h"
 
 namespace mosaic::search {
 namespace {
@@ -131,12 +132,14 @@ Task<Outcome<SearchAnswer>> Searcher::search_all(const Query* query, Attempt* at
   const bool may_lack_records = !directory_.peers().owing_records().empty();
   std::vector<Task<Outcome<SearchAnswer>>> searches;
   std::span<const vision::View> views;
+  bool lacks_views = false;
   Region area = Region::whole();
   if (const auto* picture = std::get_if<vision::Features>(&query->image)) {
     searches.push_back(search_one(without_views(*picture), attempt, std::move(ticket)));
     // The views are of more than the region.
     if (!query->options.region) {
-      views = picture->views;
+      lacks_views = vision::has_missing_views(*picture);
+      views = std::span(picture->views).first(picture->views.size() - (lacks_views ? 1 : 0));
       area = picture->area;
     }
   } else {
@@ -169,7 +172,7 @@ Task<Outcome<SearchAnswer>> Searcher::search_all(const Query* query, Attempt* at
     add_view(views[i], std::move(seen), *answer);
   }
   keep_best(answer->results, query->options);
-  if (may_lack_records || !directory_.peers().owing_records().empty()) {
+  if (lacks_views || may_lack_records || !directory_.peers().owing_records().empty()) {
     ++answer->unverified;
   }
   co_await show_all_publishers(&*answer, &query->options, attempt->deadline);

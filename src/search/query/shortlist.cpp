@@ -42,13 +42,10 @@ constexpr size_t kPlacesPerMiss = kPlacesAmongManyCopies / kWeakPlaces;
 // Bounds the answers that are under way at once, at 26 bytes a hit. Other lookups wait for the next round.
 constexpr size_t kMostWidenedHitsInRound = 6000;
 constexpr size_t kHitsGrowth = 6;
-// Keys are hashes, so hardly ever do more of so many fall in one slice than its answer holds.
-constexpr size_t kWidestHits = storage::kMaxHits * storage::kSlices * 3 / 4;
 // A long run of withheld images is read in ever larger rounds.
 constexpr size_t kMostPlacesForWithheld = 200;
 
 // Dozens of copies recur in the lookups that they fill. Thousands do not, but they fill this share of the lookups.
-constexpr size_t kLeastRecurrence = 3;
 constexpr double kFilledShare = 1.0 / 3;
 constexpr size_t kProbesPerWithheld = 2;
 
@@ -138,8 +135,7 @@ Shortlist::Reach Shortlist::reach(std::span<const Candidate> candidates, std::sp
 }
 
 size_t Shortlist::places() const {
-  const size_t withheld = count(Standing::removed) + count(Standing::excluded);
-  return wanted_results_ + kSpareCandidates + std::min(withheld / 2, kMostPlacesForWithheld);
+  return wanted_results_ + kSpareCandidates + std::min(count_withheld() / 2, kMostPlacesForWithheld);
 }
 
 std::vector<dht::Key> Shortlist::worth_reading(std::span<const Candidate> candidates,
@@ -233,8 +229,13 @@ std::vector<size_t> Shortlist::crowded_lookups(std::span<const Findings> finding
 }
 
 std::vector<size_t> Shortlist::worth_widening(std::span<const Findings> findings) const {
+  return widened_in_one_round(crowded_lookups(findings), findings);
+}
+
+std::vector<size_t> Shortlist::widened_in_one_round(std::span<const size_t> crowded,
+                                                    std::span<const Findings> findings) const {
   std::vector<size_t> positions;
-  for (size_t hits = 0; const size_t i : crowded_lookups(findings)) {
+  for (size_t hits = 0; const size_t i : crowded) {
     if (findings[i].wanted_hits < kWidestHits && hits < kMostWidenedHitsInRound) {
       hits += widened_hits(findings[i]);
       positions.push_back(i);

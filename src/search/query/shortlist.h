@@ -17,12 +17,17 @@ class Shortlist {
  public:
   // No candidate with fewer votes is ever read.
   static constexpr float kFaintVotes = 0.01F;
+  // Keys are hashes, so hardly ever do more of so many fall in one slice than its answer holds.
+  static constexpr size_t kWidestHits = storage::kMaxHits * storage::kSlices * 3 / 4;
 
   Shortlist(size_t wanted_results, bool exhaustive) : wanted_results_(wanted_results), exhaustive_(exhaustive) {}
 
   Standing standing(dht::Key image) const;
   void set_standing(dht::Key image, Standing standing) { images_[image].standing = standing; }
   size_t count(Standing standing) const;
+  size_t count_withheld() const { return count(Standing::removed) + count(Standing::excluded); }
+  // For the images that may become results, and for the reads of one round.
+  size_t places() const;
 
   // Takes one lookup's answer, and returns the images that it makes obvious enough to read before the others answer.
   std::vector<dht::Key> obvious_after(const Findings& found);
@@ -44,6 +49,8 @@ class Shortlist {
   bool demote_all_but(std::span<const dht::Key> copies);
   // The positions of crowded lookups that the next round should ask for more hits.
   std::vector<size_t> worth_widening(std::span<const Findings> findings) const;
+  // The first of those positions whose lookups can be widened, as far as a round has room for their answers.
+  std::vector<size_t> widened_in_one_round(std::span<const size_t> crowded, std::span<const Findings> findings) const;
   // The crowded lookups that may hide a result if the search ends now.
   size_t count_cut_short(std::span<const Findings> findings) const;
   // How many hits a crowded lookup should ask for. More than storage::kMaxHits must be asked for in slices.
@@ -66,8 +73,6 @@ class Shortlist {
   // The positions of lookups whose hits are taken up by copies, by images that cannot be returned, or by ones that are
   // being read, while results are still lacking: others may hide behind those hits.
   std::vector<size_t> crowded_lookups(std::span<const Findings> findings) const;
-  // For the images that may become results, and for the reads of one round.
-  size_t places() const;
   size_t earned_probes() const;
   size_t expected_copies(std::span<const Candidate> candidates) const;
   Reach reach(std::span<const Candidate> candidates, std::span<const Findings> findings) const;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/sort/pdqsort/pdqsort.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
 #include <numeric>
 #include <ranges>
 #include <tuple>
@@ -113,6 +114,27 @@ float votes_for_agreement(std::span<Vote> votes, std::span<const vision::Keypoin
   return agreeing > kChanceAgreement ? kAgreeingVote * static_cast<float>(agreeing - kChanceAgreement) : 0;
 }
 
+template <typename Predicate>
+std::vector<Recurrence> recurrences_where(std::span<const Findings> findings, Predicate counts) {
+  boost::unordered_flat_map<dht::Key, size_t, std::hash<dht::Key>> lookups(kFirstHits * findings.size());
+  for (const Findings& found : findings) {
+    for (const storage::Hit& hit : found.hits) {
+      if (counts(found, hit)) {
+        ++lookups[hit.image];
+      }
+    }
+  }
+  std::vector<Recurrence> recurrences;
+  recurrences.reserve(lookups.size());
+  for (const auto& [image, count] : lookups) {
+    recurrences.push_back({image, count});
+  }
+  boost::sort::pdqsort_branchless(recurrences.begin(), recurrences.end(), [](const Recurrence& a, const Recurrence& b) {
+    return a.lookups == b.lookups ? a.image > b.image : a.lookups > b.lookups;
+  });
+  return recurrences;
+}
+
 }  // namespace
 
 void Findings::add(std::span<const storage::Hit> more, uint16_t their_background) {
@@ -138,6 +160,10 @@ bool Findings::may_hide_matches() const { return full() && static_cast<float>(hi
 
 uint16_t Findings::limit_of_near() const {
   return static_cast<uint16_t>(std::min(kFarthestMatch, kNearShareOfBackground * static_cast<float>(background + 1)));
+}
+
+bool Findings::may_match(const storage::Hit& hit) const {
+  return static_cast<float>(hit.distance) < kNeverClose || hit.distance < limit_of_near();
 }
 
 float Findings::distinction(const storage::Hit& hit) const {
@@ -179,21 +205,17 @@ std::vector<Candidate> count_votes(std::span<const Findings> findings, std::span
 }
 
 std::vector<Recurrence> count_recurrences(std::span<const Findings> findings) {
-  boost::unordered_flat_map<dht::Key, size_t, std::hash<dht::Key>> lookups(4 * findings.size());
-  for (const Findings& found : findings | std::views::filter(&Findings::is_all_near)) {
-    for (const storage::Hit& hit : found.hits) {
-      ++lookups[hit.image];
+  return recurrences_where(findings, [](const Findings& found, const storage::Hit&) { return found.is_all_near(); });
+}
+
+std::vector<dht::Key> recurring_matches(std::span<const Findings> findings) {
+  std::vector<dht::Key> images;
+  for (const auto [image, lookups] : recurrences_where(findings, std::mem_fn(&Findings::may_match))) {
+    if (lookups >= kLeastRecurrence) {
+      images.push_back(image);
     }
   }
-  std::vector<Recurrence> recurrences;
-  recurrences.reserve(lookups.size());
-  for (const auto& [image, count] : lookups) {
-    recurrences.push_back({image, count});
-  }
-  boost::sort::pdqsort_branchless(recurrences.begin(), recurrences.end(), [](const Recurrence& a, const Recurrence& b) {
-    return a.lookups == b.lookups ? a.image > b.image : a.lookups > b.lookups;
-  });
-  return recurrences;
+  return images;
 }
 
 }  // namespace mosaic::search

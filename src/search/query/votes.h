@@ -10,6 +10,11 @@
 
 namespace mosaic::search {
 
+// A lookup asks for so many until it is widened.
+inline constexpr uint8_t kFirstHits = 4;
+// Chance seldom brings an image near in so many lookups.
+inline constexpr size_t kLeastRecurrence = 3;
+
 // What the index said about one query descriptor.
 struct Findings {
   // Its position in the query.
@@ -31,6 +36,8 @@ struct Findings {
   // standing out.
   bool is_all_near() const { return full() && !on_overlay && hits.back().distance < limit_of_near(); }
   uint16_t limit_of_near() const;
+  // Whether an edited copy may be that far, even if nearer copies make up the background.
+  bool may_match(const storage::Hit& hit) const;
   // From 0 to 1: how far the hit stands out from the last one. Unrelated images give about 0.1.
   float distinction(const storage::Hit& hit) const;
   // From 0 to 1: how much nearer the hit is than unrelated postings tend to come, whatever the other hits.
@@ -59,5 +66,7 @@ struct Recurrence {
 
 // The images of the lookups that are all near, those in most of them first.
 std::vector<Recurrence> count_recurrences(std::span<const Findings> findings);
+// The images that may match in kLeastRecurrence lookups or more, those in most of them first.
+std::vector<dht::Key> recurring_matches(std::span<const Findings> findings);
 
 }  // namespace mosaic::search

@@ -1,0 +1,72 @@
+#include "search/query/crowd.h"
+
+#include <algorithm>
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <ranges>
+
+namespace mosaic::search {
+namespace {
+
+// An image that hides in a smaller share of the lookups shows in the others, or is no more than a detail of the query.
+constexpr double kLeastFilledShare = 0.25;
+// Other pictures with the query's frame or form fill most lookups. A copy shows in the rest, unless hardly any is left.
+constexpr double kLeastShareOfOthers = 0.9;
+// A copy that is worth finding is in several of so many lookups.
+constexpr size_t kFollowedLookups = 40;
+constexpr size_t kMostReadsInRound = 200;
+
+bool is_share(size_t part, size_t whole, double least) {
+  return static_cast<double>(part) >= least * static_cast<double>(whole);
+}
+
+}  // namespace
+
+Crowd Crowd::in(std::span<const Findings> findings, const Shortlist& shortlist) {
+  const size_t possible_copies = shortlist.count(Standing::convincing) + shortlist.count_withheld();
+  if (possible_copies + shortlist.count(Standing::overlay) + shortlist.count(Standing::unlike) < kFirstHits) {
+    return {};
+  }
+  const std::vector<dht::Key> members = recurring_matches(findings);
+  const boost::unordered_flat_set<dht::Key, std::hash<dht::Key>> member_set(members.begin(), members.end());
+  const auto fills = [&](const Findings& found, size_t hits) {
+    if (found.hits.size() < hits) {
+      return false;
+    }
+    const storage::Hit& last = found.hits[hits - 1];
+    // Thousands of copies do not recur in short answers, but are all near.
+    return found.closeness(last) > 0 || last.distance < found.limit_of_near() ||
+           (found.may_match(last) && member_set.contains(last.image));
+  };
+
+  std::vector<size_t> filled;
+  for (size_t i = 0; i < findings.size(); ++i) {
+    if (fills(findings[i], kFirstHits)) {
+      filled.push_back(i);
+    }
+  }
+  const auto ends_in_member = [&](size_t i) { return member_set.contains(findings[i].hits[kFirstHits - 1].image); };
+  if (possible_copies >= kFirstHits
+          ? !is_share(filled.size(), findings.size(), kLeastFilledShare)
+          : !is_share(std::ranges::count_if(filled, ends_in_member), findings.size(), kLeastShareOfOthers)) {
+    return {};
+  }
+  const size_t followed = std::min(filled.size(), kFollowedLookups);
+  filled.resize(followed);
+  std::erase_if(filled, [&](size_t i) { return !fills(findings[i], findings[i].wanted_hits); });
+
+  Crowd crowd{.is_cut_short = members.size() > Shortlist::kWidestHits};
+  if (is_share(filled.size(), followed, kLeastFilledShare)) {
+    crowd = {.to_widen = shortlist.widened_in_one_round(filled, findings), .is_cut_short = true};
+  }
+  if (crowd.to_widen.empty()) {
+    // An answer that stays partial is worth only the likeliest.
+    for (const dht::Key image : members | std::views::take(crowd.is_cut_short ? shortlist.places() : members.size())) {
+      if (shortlist.standing(image) == Standing::unread && crowd.to_read.size() < kMostReadsInRound) {
+        crowd.to_read.push_back(image);
+      }
+    }
+  }
+  return crowd;
+}
+
+}  // namespace mosaic::search

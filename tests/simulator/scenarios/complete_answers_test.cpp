@@ -1,0 +1,82 @@
+// An answer has the best copies, or says that it is partial.
+#include <gtest/gtest.h>
+
+#include "tests/simulator/simulation.h"
+#include "tests/vision/made_up_descriptors.h"
+#include "vision/missing_views.h"
+
+namespace mosaic::simulator {
+namespace {
+
+using search::ImageId;
+using search::SearchAnswer;
+using search::SearchOptions;
+using vision::Descriptors;
+
+class CompleteAnswers : public testing::Test {
+ protected:
+  CompleteAnswers() { simulation.require_settling(); }
+
+  Descriptors fresh(size_t count) { return vision::made_up_descriptors(count, random); }
+  ImageId publish(vision::Features image) {
+    const Time deadline = peer.host.clock().now() + 10s;
+    return *simulation.world.run(peer.node->publisher().publish(std::move(image), {}, deadline));
+  }
+  ImageId publish(Descriptors image) { return publish({.descriptors = std::move(image)}); }
+  SearchAnswer ask(vision::Features query, const SearchOptions& options = {}) {
+    return *simulation.world.run(peer.node->searcher().search({.image = std::move(query), .options = options}));
+  }
+
+  Simulation simulation{1, {.peers = 4, .store = {.min_free_bytes = 0}, .index = {.split_at = 3000}}};
+  Peer& peer = simulation.cluster.peer(0);
+  std::mt19937 random{1};
+  Descriptors original = fresh(100);
+};
+
+class WeakerCopies : public CompleteAnswers, public testing::WithParamInterface<int> {};
+
+// What they have of the original is nearer to it than the best copy is.
+TEST_P(WeakerCopies, HideNoBetterOneFromACompleteAnswer) {
+  const ImageId best = publish(vision::edited(original, 2, 0, random));
+  for (int i = 0; i < GetParam(); ++i) {
+    publish(vision::joined(vision::edited(original, 0, 50, random), fresh(30)));
+  }
+  for (const SearchOptions& options : std::vector<SearchOptions>{{}, {.k = 1}, {.min_score = 0.9}}) {
+    const SearchAnswer answer = ask({.descriptors = original}, options);
+    EXPECT_EQ(answer.partial(), GetParam() > 1530);
+    EXPECT_TRUE(answer.partial() || (!answer.results.empty() && answer.results[0].record.id == best));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Of, WeakerCopies, testing::Values(30, 600, 1600));
+
+TEST_F(CompleteAnswers, OtherPicturesWithAllItsDetailsHideNoCopy) {
+  const auto scattered = [&](Descriptors details) {
+    vision::Features picture{.descriptors = std::move(details), .width = 400, .height = 400};
+    while (picture.keypoints.size() < picture.descriptors.size()) {
+      picture.keypoints.push_back({static_cast<uint16_t>(random()), static_cast<uint16_t>(random()), 160, 0});
+    }
+    return picture;
+  };
+  const vision::Features query = scattered(original);
+  vision::Features copy = query;
+  copy.descriptors = vision::edited(original, 2, 0, random);
+  const ImageId id = publish(copy);
+  for (int i = 0; i < 8; ++i) {
+    publish(scattered(vision::joined(original, fresh(1))));
+  }
+  EXPECT_EQ(ask(query, {.min_score = 0.5}).results.at(0).record.id, id);
+}
+
+TEST_F(CompleteAnswers, AQueryThatLacksViewsGetsAPartialAnswer) {
+  const ImageId id = publish(original);
+  vision::Features query{.descriptors = original};
+  vision::mark_missing_views(query);
+  const SearchAnswer answer = ask(query);
+  EXPECT_TRUE(answer.partial());
+  EXPECT_EQ(answer.views, 1);
+  EXPECT_EQ(answer.results.at(0).record.id, id);
+}
+
+}  // namespace
+}  // namespace mosaic::simulator
