@@ -27,7 +27,9 @@ struct Wish {
 struct Picture {
   // 8 bits with alpha, enlarged or reduced to the size at which features are found.
   cv::Mat rgba;
-  // The ICC profile of those values. Empty means sRGB.
+  // Empty, or for each of those pixels an alpha that the features ignore, since ids would change. Thumbnails obey it.
+  cv::Mat ignored_alpha;
+  // The ICC profile of the colours. Empty means sRGB.
   std::string profile;
   // Of the upright original, in square pixels.
   uint32_t width = 0;

@@ -31,6 +31,10 @@ Refused Refused::out_of_memory() {
                                        limit)};
 }
 
+Refused Refused::out_of_threads() {
+  return {Kind::busy, "this machine is at its limit on tasks, so the picture could not be read; try again"};
+}
+
 Refused Refused::from_library(std::string_view words) {
   const auto mention = [&](std::initializer_list<std::string_view> phrases) {
     return std::ranges::any_of(phrases, [&](std::string_view phrase) { return words.find(phrase) != words.npos; });

@@ -21,6 +21,7 @@ class Refused : public std::runtime_error {
   // A valid file. `kind` ends the sentence "this is".
   static Refused rare(std::string_view kind);
   static Refused out_of_memory();
+  static Refused out_of_threads();
   // Libraries tell their failures apart only by their words, which would mean nothing to a visitor.
   static Refused from_library(std::string_view words);
 

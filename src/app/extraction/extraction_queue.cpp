@@ -4,11 +4,14 @@
 #include <optional>
 #include <utility>
 
+#include "runtime/real/start_thread.h"
+
 namespace mosaic::app {
 namespace {
 
 vision::Refusal crowded() {
-  return {vision::Refusal::Kind::busy, "too many pictures are waiting to be read; try again in a moment"};
+  return {vision::Refusal::Kind::busy,
+          "too many pictures are waiting to be read, or this machine is at its limit on tasks; try again in a moment"};
 }
 
 }  // namespace
@@ -45,10 +48,12 @@ std::vector<ExtractionQueue::Job> ExtractionQueue::enqueue(Job job) {
     refused.push_back(take(std::prev(waiting_.end())));
   }
   if (running_ + waiting_.size() > workers_.size() && workers_.size() < options_.max_processes) {
-    workers_.emplace_back([this](const std::stop_token& stop) { work(stop); });
+    real::start_thread(workers_, [this](const std::stop_token& stop) { work(stop); });
   }
-  if (!refuser_.joinable() && running_ + waiting_.size() > workers_.size()) {
-    refuser_ = std::jthread([this](const std::stop_token& stop) { refuse_overdue(stop); });
+  if (refusers_.empty() && running_ + waiting_.size() > workers_.size() &&
+      !real::start_thread(refusers_, [this](const std::stop_token& stop) { refuse_overdue(stop); })) {
+    // Nothing would end its wait.
+    refused.push_back(take(std::prev(waiting_.end())));
   }
   arrived_.notify_all();
   return refused;

@@ -1,13 +1,19 @@
 #include "extractor/formats/hevc_decoding.h"
 
 #include "extractor/refused.h"
+#include "extractor/refused_threads.h"
 
 namespace mosaic::extractor {
 
 HevcDecoding::HevcDecoding(const CodedItem& item, Options options) : decoder_(de265_new_decoder(), de265_free_decoder) {
   void* decoder = decoder_.get();
-  if (decoder == nullptr || (options.threads > 0 && de265_start_worker_threads(decoder, options.threads) != DE265_OK)) {
+  if (decoder == nullptr) {
     throw Refused::out_of_memory();
+  }
+  const size_t refused_before = refused_threads();
+  if (options.threads > 0 &&
+      (de265_start_worker_threads(decoder, options.threads) != DE265_OK || refused_threads() > refused_before)) {
+    throw Refused::out_of_threads();
   }
   for (const de265_param filter : {DE265_DECODER_PARAM_DISABLE_DEBLOCKING, DE265_DECODER_PARAM_DISABLE_SAO}) {
     de265_set_parameter_bool(decoder, filter, options.filters ? 0 : 1);

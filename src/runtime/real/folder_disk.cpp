@@ -322,8 +322,11 @@ bool FolderDisk::catch_up(Duration patience) {
   if (has_stalled()) {
     return false;
   }
-  std::future<void> done = std::async(std::launch::async, [this] { backlog_.finish(); });
-  if (done.wait_for(patience) != std::future_status::ready) {
+  std::future<void> done = std::async(std::launch::async | std::launch::deferred, [this] { backlog_.finish(); });
+  if (const std::future_status status = done.wait_for(patience); status == std::future_status::deferred) {
+    // The system has refused a thread.
+    done.get();
+  } else if (status == std::future_status::timeout) {
     catching_up_ = std::move(done);
     backlog_timer_.set(loop_.now(), [this] { watch_backlog(); });
   }

@@ -5,6 +5,9 @@
 #include <unistd.h>
 
 #include <boost/asio/post.hpp>
+#include <system_error>
+
+#include "runtime/real/start_thread.h"
 
 namespace mosaic::real {
 namespace {
@@ -12,6 +15,13 @@ namespace {
 constexpr Duration kTidyAfter = 500ms;
 
 }  // namespace
+
+HelperThreads::HelperThreads(EventLoop& loop, Options options) : loop_(loop), options_(options) {
+  if (!options_.may_have_none && !add_thread()) {
+    throw std::system_error(std::make_error_code(std::errc::resource_unavailable_try_again),
+                            "the system refuses a thread; raise the limit on tasks, such as `ulimit -u`");
+  }
+}
 
 HelperThreads::~HelperThreads() {
   const std::lock_guard lock(mutex_);
@@ -33,14 +43,22 @@ void HelperThreads::release(std::shared_ptr<const void> owned) {
 }
 
 void HelperThreads::add(Job job, size_t enough_threads) {
-  {
-    const std::lock_guard lock(mutex_);
-    jobs_.push_back(std::move(job));
-    if (jobs_.size() > idle_threads_ && threads_.size() < std::min(options_.max_threads, enough_threads)) {
-      threads_.emplace_back([this] { work(); });
-    }
+  std::unique_lock lock(mutex_);
+  if (jobs_.size() >= idle_threads_ && threads_.size() < std::min(options_.max_threads, enough_threads)) {
+    add_thread();
   }
+  if (threads_.empty()) {
+    lock.unlock();
+    complete(std::move(job));
+    return;
+  }
+  jobs_.push_back(std::move(job));
+  lock.unlock();
   changed_.notify_one();
+}
+
+bool HelperThreads::add_thread() {
+  return start_thread(threads_, [this] { work(); });
 }
 
 HelperThreads::Job HelperThreads::await_job(bool has_worked) {
@@ -75,11 +93,15 @@ void HelperThreads::work() {
   pthread_setname_np(pthread_self(), options_.name);
   setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + options_.niceness);
   for (Job job = await_job(false); job; job = await_job(true)) {
-    std::function<void()> afterwards = job();
-    job = nullptr;
-    if (afterwards) {
-      boost::asio::post(loop_.io(), std::move(afterwards));
-    }
+    complete(std::move(job));
+  }
+}
+
+void HelperThreads::complete(Job job) {
+  std::function<void()> afterwards = job();
+  job = nullptr;
+  if (afterwards) {
+    boost::asio::post(loop_.io(), std::move(afterwards));
   }
 }
 

@@ -14,7 +14,8 @@
 
 namespace mosaic::real {
 
-// Runs jobs off the peer's thread, starting them in order. A thread is started only when a job finds none idle.
+// Runs jobs off the peer's thread, starting them in order. A further thread is started only when a job finds none idle.
+// If the system refuses it, the job waits for those that run.
 class HelperThreads {
  public:
   struct Options {
@@ -24,9 +25,12 @@ class HelperThreads {
     int niceness;
     // Runs on a helper half a second after a job has ended, and so at most twice a second.
     void (*tidy)() = nullptr;
+    // No thread starts before the first job. While the system grants none, a job runs on the thread that adds it.
+    bool may_have_none = false;
   };
 
-  HelperThreads(EventLoop& loop, Options options) : loop_(loop), options_(options) {}
+  // Throws std::system_error if the system refuses the first thread.
+  HelperThreads(EventLoop& loop, Options options);
   // Waits for the jobs that have begun, and drops the others.
   ~HelperThreads();
 
@@ -52,7 +56,10 @@ class HelperThreads {
   using Job = std::function<std::function<void()>()>;
 
   void add(Job job, size_t enough_threads = SIZE_MAX);
+  // False if the system refuses it.
+  bool add_thread();
   void work();
+  void complete(Job job);
   // Tidies meanwhile when that is due. Nothing once the threads are to stop.
   Job await_job(bool has_worked);
 
