@@ -106,9 +106,10 @@ struct Psd {
         planes += row;
       }
     }
+    const std::string layers = big_endian(8, 4 * version) + big_endian(has_alpha ? 0xFFFF : 1, 2) + "layers";
     return "8BPS" + big_endian(version, 2) + big_endian(picture.bands(), 8) + big_endian(picture.height(), 4) +
            big_endian(picture.width(), 4) + big_endian(bits, 2) + big_endian(mode, 2) + big_endian(0, 4) +
-           big_endian(resources.size(), 4) + resources + big_endian(6, 4 * version) + "layers" +
+           big_endian(resources.size(), 4) + resources + big_endian(layers.size(), 4 * version) + layers +
            big_endian(is_packed ? 1 : 0, 2) + lengths + planes;
   }
 
@@ -123,6 +124,7 @@ struct Psd {
   }
 
   size_t version = 1;
+  bool has_alpha = false;
   int mode = 3;
   int bits = 8;
   bool is_packed = true;
@@ -145,6 +147,28 @@ TEST_F(OrdinaryFiles, APhotoshopDocumentIsReadByItsMergedPicture) {
   expect_unreadable(Psd{.bits = 32}.file_of(painting_), "32 bits");
   std::string zeroed = Psd().file_of(painting_);
   expect_unreadable(zeroed.replace(zeroed.size() / 2, 512, 512, 0), "damaged");
+}
+
+TEST_F(OrdinaryFiles, APhotoshopThumbnailLacksWhatWasErased) {
+  const VImage alpha = VImage::xyz(painting_.width(), painting_.height())[0] < painting_.width() / 2.0;
+  for (const size_t version : {1, 2}) {
+    const auto features_of = [&](bool has_alpha) {
+      return features_in(
+          app::Extractor().extract(Psd{.version = version, .has_alpha = has_alpha}.file_of(painting_.bandjoin(alpha))));
+    };
+    const auto darkest_erased = [](const vision::Features& features) {
+      return VImage::new_from_buffer(features.thumbnail, "").crop(100, 0, 60, 100).min();
+    };
+    EXPECT_GT(darkest_erased(features_of(true)), 250);
+    EXPECT_LT(darkest_erased(features_of(false)), 128);
+    EXPECT_EQ(features_of(true).descriptors, features_of(false).descriptors);
+  }
+}
+
+TEST_F(OrdinaryFiles, InkOnAClearPhotoshopGroundIsRefusedForItsTransparency) {
+  const VImage ink = painting_.new_from_image({0, 0, 0}).bandjoin(painting_[0]);
+  expect_refusal(app::Extractor().extract(Psd{.has_alpha = true}.file_of(ink)), vision::Refusal::Kind::no_features,
+                 "transparency");
 }
 
 TEST_F(OrdinaryFiles, ABitmapWhoseAlphaIsAllZeroIsOpaque) {

@@ -15,8 +15,8 @@ import pytest
 from PIL import Image, ImageCms
 
 from .faults import shell
-from .marks import require, takes_minutes
-from .peers import sure
+from .marks import open_bug, require, takes_minutes
+from .peers import patiently, sure
 from .pictures import detailed, encoded, save
 from .timing import until
 
@@ -234,3 +234,16 @@ def test_a_deflate_tiff_with_a_zeroed_block_is_refused(site):
     require(peer.search(sound).status == 200, "the sound file is refused")
     places = range(block, len(sound) - 2 * block, len(sound) // 20 // block * block)
     assert [at for at in places if peer.search(sound[:at] + bytes(block) + sound[at + block :]).status == 200] == []
+
+
+@open_bug("psd-transparency-is-ignored")
+def test_ink_on_a_clear_photoshop_ground_can_be_published(site):
+    peer = site.found(3)[0]
+    ink = detailed(1).convert("L")
+    header = b"8BPS" + struct.pack(">H6xHIIHHII", 1, 2, ink.height, ink.width, 8, 1, 0, 0)
+    # A negative count of layers makes the second channel the transparency.
+    layers = struct.pack(">IIh", 6, 2, -1)
+    file = header + layers + bytes(2 + ink.width * ink.height) + ink.tobytes()
+    answer = patiently(lambda: peer.publish(file))
+    require(answer.status == 200 or "transparency" in answer.body["message"], answer)
+    assert answer.status == 200

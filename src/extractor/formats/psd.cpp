@@ -1,6 +1,7 @@
-// Photoshop's PSD and PSB, by the merged picture that follows the layers. Its transparent parts are already white.
+// Photoshop's PSD and PSB, by the merged picture that follows the layers.
 #include <algorithm>
 #include <opencv2/core.hpp>
+#include <optional>
 #include <span>
 
 #include "extractor/formats/big_endian.h"
@@ -28,8 +29,7 @@ struct Document {
     mode = static_cast<Mode>(read_number(reader, 2));
     palette = reader.take(read_number(reader, 4));
     read_resources(ByteReader(reader.take(read_number(reader, 4))));
-    // The layers.
-    reader.take(read_number(reader, is_large ? 8 : 4));
+    read_layers(reader.take(read_number(reader, section_length_bytes())));
     compression = read_number(reader, 2);
     planes = reader.rest();
     if (!reader.ok()) {
@@ -37,8 +37,18 @@ struct Document {
     }
   }
 
+  size_t section_length_bytes() const { return is_large ? 8 : 4; }
+
+  void read_layers(std::string_view section) {
+    ByteReader layers(section);
+    const bool has_layers = read_number(layers, section_length_bytes()) > 0;
+    // Their count is then negative.
+    has_alpha = has_layers && read_number(layers, 2) >= 0x8000 && std::cmp_greater(channels, colours());
+  }
+
   void read_resources(ByteReader resources) {
     constexpr uint64_t kProfile = 1039;
+    constexpr uint64_t kClearIndex = 1047;
     constexpr uint64_t kVersions = 1057;
     while (!resources.done()) {
       resources.take(4);
@@ -48,6 +58,9 @@ struct Document {
       const std::string_view body = resources.take(read_number(resources, 4));
       resources.take(body.size() % 2);
       profile = kind == kProfile ? body : profile;
+      if (ByteReader index(body); kind == kClearIndex && mode == Mode::indexed) {
+        clear_index = static_cast<int>(read_number(index, 2));
+      }
       is_merged &= kind != kVersions || body.size() <= 4 || body[4] != 0;
     }
   }
@@ -74,6 +87,9 @@ struct Document {
 
   bool is_large = false;
   bool is_merged = true;
+  // The channel after the colours is the merged picture's transparency.
+  bool has_alpha = false;
+  std::optional<int> clear_index;
   uint64_t channels = 0;
   Shape shape;
   uint64_t bits = 0;
@@ -99,9 +115,8 @@ void unpack(ByteReader packed, size_t length, std::string& row) {
   }
 }
 
-// With the high byte of each value.
-cv::Mat pixels_of(const Document& document) {
-  const int colours = document.colours();
+// Of `count` channels from the `first` on, with the high byte of each value.
+cv::Mat pixels_of(const Document& document, int first, int count) {
   const bool is_packed = document.compression == 1;
   const size_t length_bytes = document.is_large ? 4 : 2;
   const uint64_t rows = document.channels * document.shape.height;
@@ -115,17 +130,21 @@ cv::Mat pixels_of(const Document& document) {
   if (!planes.ok() || all_bytes > planes.rest().size()) {
     throw Refused::cut_off();
   }
-  cv::Mat pixels(static_cast<int>(document.shape.height), static_cast<int>(document.shape.width), CV_8UC(colours));
+  cv::Mat pixels(static_cast<int>(document.shape.height), static_cast<int>(document.shape.width), CV_8UC(count));
+  const auto next_row = [&] { return planes.take(is_packed ? read_number(lengths, length_bytes) : row_bytes); };
+  for (int number = 0; number < first * pixels.rows; ++number) {
+    next_row();
+  }
   std::string unpacked;
-  for (int number = 0; number < colours * pixels.rows; ++number) {
+  for (int number = 0; number < count * pixels.rows; ++number) {
     if (is_packed) {
-      unpack(ByteReader(planes.take(read_number(lengths, length_bytes))), row_bytes, unpacked);
+      unpack(ByteReader(next_row()), row_bytes, unpacked);
     }
-    const std::string_view row = is_packed ? unpacked : planes.take(row_bytes);
+    const std::string_view row = is_packed ? unpacked : next_row();
     uint8_t* out = pixels.ptr(number % pixels.rows) + (number / pixels.rows);
     for (size_t x = 0, width = pixels.cols, step = document.bits / 8; x < width; ++x) {
       // A set bit is black.
-      out[x * colours] = step > 0 ? row[x * step] : ((row[x / 8] & (0x80 >> (x % 8))) != 0 ? 0 : 255);
+      out[x * count] = step > 0 ? row[x * step] : ((row[x / 8] & (0x80 >> (x % 8))) != 0 ? 0 : 255);
     }
   }
   return pixels;
@@ -152,6 +171,28 @@ VImage in_its_colours(const VImage& values, const Document& document) {
   }
 }
 
+// Empty if `rgba` lies on white already, as Photoshop writes it. Other programs leave what was erased in the colours.
+cv::Mat unapplied_alpha(const Document& document, const cv::Mat& values, const cv::Mat& rgba, double pixels) {
+  cv::Mat stored;
+  if (document.has_alpha) {
+    stored = pixels_of(document, document.colours(), 1);
+  } else if (document.clear_index) {
+    cv::compare(values, *document.clear_index, stored, cv::CMP_NE);
+  } else {
+    return {};
+  }
+  cv::Mat alpha;
+  cv::extractChannel(to_picture(view_of(stored.data, stored.cols, stored.rows, 1), document.shape, pixels).rgba, alpha,
+                     0);
+  // For what resizing and profiles do to the values.
+  constexpr int kTolerance = 32;
+  const auto lies_on_white = [](const cv::Vec4b& colour, uint8_t opacity) {
+    return std::min({colour[0], colour[1], colour[2]}) + opacity + kTolerance >= 255;
+  };
+  return std::equal(rgba.begin<cv::Vec4b>(), rgba.end<cv::Vec4b>(), alpha.begin<uint8_t>(), lies_on_white) ? cv::Mat()
+                                                                                                           : alpha;
+}
+
 }  // namespace
 
 Picture read_psd(std::string_view file, Wish wish) {
@@ -167,10 +208,12 @@ Picture read_psd(std::string_view file, Wish wish) {
     throw Refused::rare("a Photoshop document of 32 bits, or of another rare kind");
   }
   document.shape.require_within_limits();
-  const cv::Mat pixels = pixels_of(document);
+  const cv::Mat pixels = pixels_of(document, 0, document.colours());
   VImage stored = in_its_colours(view_of(pixels.data, pixels.cols, pixels.rows, pixels.channels()), document);
   set_profile(stored, document.mode == Mode::lab ? "" : document.profile);
-  return to_picture(stored, document.shape, wish.pixels);
+  Picture picture = to_picture(stored, document.shape, wish.pixels);
+  picture.ignored_alpha = unapplied_alpha(document, pixels, picture.rgba, wish.pixels);
+  return picture;
 }
 
 }  // namespace mosaic::extractor
