@@ -12,4 +12,4 @@
 
 **What remains.** The intent is still left if the room goes between the two steps, or if only the texts that a replacement takes over pass the limit.
 
-**Test.** `Amendments.ARefusedPublishOfTheLargestImageChangesNothing`, whose last line failed before.
+**Test.** `Amendments.ARefusedPublishOfTheLargestImageChangesNothing`, whose last line failed before. `test_a_replacement_that_has_no_room_for_the_old_texts_leaves_nothing_to_remove` is expected to fail.

@@ -3,6 +3,7 @@
 #include "dht/directory/directory.h"
 #include "dht/reads/reads.h"
 #include "dht/wire_time.h"
+#include "search/records/catalogue_entry.h"
 #include "search/records/holder_call.h"
 #include "search/records/write_failures.h"
 
@@ -10,8 +11,6 @@ namespace mosaic::search {
 
 namespace {
 
-// The question is the name of a catalogue's entry. The answer is its version and value, or empty.
-constexpr dht::ServiceId kCatalogueEntryService{27};
 // Each holds an item, about 100 KB.
 constexpr size_t kMaxServed = 256;
 constexpr Duration kLongestTry = 10s;

@@ -6,10 +6,14 @@
 #include <string>
 #include <string_view>
 
+#include "dht/reads/reads.h"
 #include "search/records/layout.h"
 #include "search/records/rank.h"
 
 namespace mosaic::search {
+
+// The question is the name of a catalogue's entry. The answer is its version and value, or empty.
+inline constexpr dht::ServiceId kCatalogueEntryService{27};
 
 // `statement` is an entry of the record: the slot's listing, or a tombstone that covers it. The version is the same.
 void add_to_catalogue(dht::Batch& batch, layout::Slot slot, const dht::Entry& statement);

@@ -12,9 +12,6 @@ namespace mosaic::search {
 
 namespace {
 
-// The question is the name of a catalogue's entry. The answer is its version and value, or empty.
-constexpr dht::ServiceId kCatalogueEntryService{27};
-
 size_t count_texts(const Label& label) { return (~label.empty_texts()).count(); }
 
 // A catalogue hears only of what every holder of the record has, so it is ahead only if the record was lost or set
