@@ -44,6 +44,13 @@ std::optional<std::string> listed_label(std::string_view catalogue_value) {
   return listing ? std::optional(shown_label(*listing)) : std::nullopt;
 }
 
+Stamp listed_stamp(std::string_view catalogue_value) {
+  if (catalogue_value.empty() || catalogue_value.starts_with(kBareLabelMark)) {
+    return Stamp::none;
+  }
+  return Stamp{parse_statement(catalogue_value.substr(1)).value_or(wire::Statement()).stamp()};
+}
+
 std::optional<dht::Batch> statement_in_catalogue(const dht::Entry& entry) {
   const std::optional<ImageId> id = layout::catalogue_image(entry.name);
   if (!id || entry.value.empty() || entry.value.starts_with(kBareLabelMark)) {

@@ -200,7 +200,7 @@ Task<ListingWriter::Renewal> ListingWriter::renew(ImageId id, std::string name, 
 }
 
 dht::Batch ListingWriter::sign(PublishJob& job, dht::Version version, std::optional<Stamp> overtaken_at) const {
-  const Stamp latest = std::max({job.stamp, job.stored.rank.stamp, job.legacy.latest_stamp});
+  const Stamp latest = std::max({job.stamp, job.stored.rank.stamp, job.lost.stamp, job.legacy.latest_stamp});
   const bool renews = job.purpose == PublishJob::Purpose::renew;
   // A renewal says nothing new, so another fork's edit should outrank it.
   job.stamp = renews ? just_after(latest) : stamp_after(latest, clock_);

@@ -189,6 +189,7 @@ Task<std::optional<LostListing>> Names::find_lost(ImageId id, std::string name, 
     co_return LostListing();
   }
   listed.label = layout::parse_label(listed_label(reader.rest()).value_or("")).value_or(Label());
+  listed.stamp = listed_stamp(reader.rest());
   const std::optional<Record> record = co_await records_.read(RecordQuery::of_own(id, key_.id(), name), deadline);
   if (!record) {
     co_return std::nullopt;
@@ -280,7 +281,11 @@ Task<std::optional<OwnListing>> Names::read_last(std::string name, ImageId id, d
     listing = Objection::parse(result.refusals.front().reason).listing;
   }
   if (listed.version > listing.version && is_ahead(listed, record->own, name)) {
-    listing = {.label = std::move(listed.label), .version = listed.version};
+    const std::optional<LostListing> stamped = co_await find_lost(id, name, listing.version, deadline);
+    if (!stamped) {
+      co_return std::nullopt;
+    }
+    listing = {.label = std::move(listed.label), .version = listed.version, .rank = {.stamp = stamped->stamp}};
     // Any of its parts may be the one that was last edited.
     if (listing.label.name == name) {
       listing.edits = {{listed.version, listed.version, listed.version}, listed.version};

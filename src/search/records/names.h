@@ -23,6 +23,8 @@ struct LostListing {
   dht::Version version = dht::Version::none;
   // Empty if the listing was removed.
   Label label;
+  // What a write must outrank, whatever its calendar says. Only `find_lost` gives it.
+  Stamp stamp = Stamp::none;
 };
 
 // Every listing of a name that is live, or that a publish whose intent is saved may yet bring.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "dht/directory/directory.h"
+#include "dht/era.h"
 #include "search/records/catalogue_entry.h"
 #include "search/records/objection.h"
 #include "search/records/statement.h"
@@ -159,8 +161,20 @@ Task<Outcome<Removal>> Remover::remove_from(Target target, WriteLimit limit) {
                         .other_listings = before->counted_listings - removed,
                         .has_uncounted_listings = before->has_uncounted_listings};
 
+  Stamp latest = own.latest_stamp();
+  // In a rebuilt range, the catalogue may have a later statement than the record.
+  if (const dht::RouteRow* route = dht_.directory().routes().find(target.id.key);
+      route != nullptr && dht::era_of(route->epoch) != dht::Era{}) {
+    const std::string name = target.name.value_or("");
+    const dht::Version stored = named != nullptr ? named->version : dht::Version::none;
+    const std::optional<LostListing> lost = co_await names_.find_lost(target.id, name, stored, limit.deadline);
+    if (!lost) {
+      co_return unread();
+    }
+    latest = std::max(latest, lost->stamp);
+  }
   Reading reading = reading_of(own, target.name);
-  const Outcome<dht::Batch> tombstone = co_await save_tombstone(target, own.latest_stamp(), &reading, limit);
+  const Outcome<dht::Batch> tombstone = co_await save_tombstone(target, latest, &reading, limit);
   if (!tombstone) {
     co_return tombstone.failure();
   }

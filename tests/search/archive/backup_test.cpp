@@ -367,6 +367,34 @@ class LostRecord : public testing::Test {
   Backup backup;
 };
 
+class LostRecordAndSlowCalendar : public LostRecord {
+ protected:
+  LostRecordAndSlowCalendar() {
+    network.kill(doomed);
+    network.recover_without(doomed);
+    network.world.run_for(2min);
+    network.world.host(kOurs).clock().set_calendar_error(-24h);
+  }
+};
+
+TEST_F(LostRecordAndSlowCalendar, ARestoreUndoesNoRemoval) {
+  network.end(number, name);
+  network.restore(backup);
+  EXPECT_EQ(network.texts(number), Texts());
+}
+
+TEST_F(LostRecordAndSlowCalendar, ARestoreUndoesNoPublish) {
+  network.add(number, {.name = name, .title = "new"});
+  network.restore(backup);
+  EXPECT_EQ(network.texts(number), Texts{name + "=new"});
+}
+
+TEST_F(LostRecordAndSlowCalendar, ARestoreUndoesNoReplacement) {
+  ASSERT_TRUE(network.replace(kOurs, picture(number + 1), {.name = name}));
+  network.restore(backup);
+  EXPECT_EQ(network.texts(number), Texts());
+}
+
 TEST_F(LostRecord, MakesABackupFail) {
   network.kill(doomed);
   EXPECT_FALSE(network.try_to_back_up());
