@@ -32,3 +32,7 @@ Its texts are handed on in three steps, as in a move: mark, publish, erase. Eras
 ## Measured
 
 `tests/end_to_end/test_sync_histories.py` has the finder's histories, widened to manifests and URLs. A history ends early once a sync asks the user.
+Version 0.5.0 fails five of its seven kinds within four seeds. After the fixes, 2,016 histories went right (seeds 1000 to 1287 of each kind).
+In the finder's own script, 36 of 121 histories ended in such a question, and none went wrong.
+
+We had hoped that fewer rules would mean less code. The sync grew from 5,054 to 5,667 lines.
