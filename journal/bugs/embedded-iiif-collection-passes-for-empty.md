@@ -4,7 +4,7 @@
 
 **Cause.** Only a member's id was read, and that led back to the parent.
 
-**Fix.** Such a collection is read where it stands. If its id names another document, that is read too, in case the embedded list is abridged. Its absence is no problem, since IIIF does not demand it.
+**Fix.** Such a collection is read where it stands. If its id names another document, that is read too, in case the embedded list is abridged. Its absence at first passed for no problem, [which was wrong](unread-iiif-subcollection-is-deleted.md).
 
 **Cost.** None.
 

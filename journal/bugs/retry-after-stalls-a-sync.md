@@ -4,7 +4,7 @@
 
 **Cause.** `curl --retry` slept for as long as it was told, and held one of the six lines meanwhile.
 
-**Fix.** The command retries by itself, and holds no line while it waits. If the wait is over a minute, or the third try is told to wait too, that server's URLs fail until the time that it named.
+**Fix.** The command retries by itself, and holds no line while it waits. If the wait is over a minute, or the third try is told to wait too, that server's URLs fail until the time that it named. [That was too hasty](short-retry-after-fails-all-urls.md).
 
 **Cost.** A server that asks for a few minutes is no longer waited for. Its pictures keep their listings until the next sync.
 

@@ -48,7 +48,8 @@ def test_a_row_that_returns_during_the_sync_stays(peer, client, folder):
     assert names(client) == ALL
 
 
-def test_a_canvas_that_returns_during_the_sync_stays(peer, client, site):
+@pytest.mark.parametrize("is_readable", [True, False])
+def test_a_canvas_that_may_have_returned_during_the_sync_stays(peer, client, site, is_readable):
     def show(*numbers):
         bodies = [{"id": f"{site.url}/{number}.tif", "type": "Image"} for number in numbers]
         canvases = [{"items": [{"items": [{"body": body}]}]} for body in bodies]
@@ -56,9 +57,48 @@ def test_a_canvas_that_returns_during_the_sync_stays(peer, client, site):
         return "--iiif", f"{site.url}/book"
 
     peer.run("publish", *show(1, 2, 3))
-    with proxying(before_first_write(peer, lambda: show(1, 2, 3, 4))) as url:
-        mosaic("publish", "--delete", *show(2, 3, 4), "--peer", url, token=peer.token)
-    assert len(names(client)) == 4
+    change = (lambda: show(1, 2, 3, 4)) if is_readable else Path("www/book").unlink
+    with proxying(before_first_write(peer, change)) as url:
+        done = mosaic("publish", "--delete", *show(2, 3, 4), "--peer", url, token=peer.token, check=False)
+    assert (done.returncode, len(names(client))) == (0 if is_readable else 1, 4)
+
+
+def test_an_empty_subfolder_keeps_no_dropped_row_whose_file_is_there(peer, client, folder):
+    (folder / "empty").mkdir()
+    peer.run("publish", "f", *write_manifest(*ALL))
+    write_names({name: name for name in ALL[1:]})
+    peer.run("publish", "f", "--manifest", "m.csv", "--delete")
+    assert names(client) == ALL[1:]
+
+
+def test_nothing_goes_from_a_folder_that_cannot_be_read_again(peer, client, scan, folder):
+    (folder / "1.tif").unlink()
+
+    def answer(request):
+        if request.method == "POST" and folder.exists():
+            folder.rename("away")
+        return request.send_to(peer)
+
+    scan("f/5.tif", 5)
+    with proxying(answer) as url:
+        done = mosaic("publish", "f", "--delete", "--peer", url, token=peer.token, check=False)
+    assert "has removed nothing" in done.stderr and "1.tif" in names(client)
+
+
+def test_a_placeholder_that_is_kept_out_ends_no_listing_of_a_url(peer, client, scan, site):
+    command = ("publish", "--replace", "--delete", *write_manifest(*(f"{site.url}/{name}" for name in ALL[:3])))
+    peer.run(*command)
+    before = set(client.listings())
+    peer.run("remove", "--keep-out", scan("www/1.tif", 9))
+    peer.run(*command)
+    assert set(client.listings()) == before
+
+
+def test_a_placeholder_that_is_kept_out_ends_no_listings_of_several_files(peer, client, scan, folder):
+    peer.run("remove", "--keep-out", scan("placeholder.tif", 9))
+    scan("f/1.tif", 9), scan("f/2.tif", 9)
+    peer.run("publish", "f", "--replace", "--delete")
+    assert names(client) == ALL
 
 
 @pytest.mark.parametrize("name", [".cover.tif", "#recycle/5.tif"])

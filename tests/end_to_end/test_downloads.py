@@ -37,9 +37,9 @@ class Website(BaseHTTPRequestHandler):
 
 
 @contextmanager
-def serving(tls=None):
-    with ThreadingHTTPServer(("127.0.0.1", 0), Website) as server:
-        server.pages, server.requests, server.url = {}, [], f"http://127.0.0.1:{server.server_port}"
+def serving(tls=None, host="127.0.0.1", port=0):
+    with ThreadingHTTPServer((host, port), Website) as server:
+        server.pages, server.requests, server.url = {}, [], f"http://{host}:{server.server_port}"
         if tls:
             server.socket = tls.wrap_socket(server.socket, server_side=True)
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
@@ -102,6 +102,17 @@ def test_a_password_goes_to_its_own_host_alone(peer, site, picture, monkeypatch,
     assert [request.path for request in site.requests if request.headers["Authorization"]] == ["/1", "/2"]
 
 
+def test_a_server_on_the_proxys_port_is_not_taken_for_the_proxy(peer, site, picture, monkeypatch):
+    proxy = f"http://ann:secret@localhost:{site.server_port}"
+    for name, value in {"http_proxy": proxy, "no_proxy": "", "NO_PROXY": ""}.items():
+        monkeypatch.setenv(name, value)
+    with serving(host="127.0.0.2", port=site.server_port) as stranger:
+        url = f"{stranger.url}/1"
+        site.pages = stranger.pages = {url: (200, {}, picture(1))}
+        assert id_at(peer, url) == id_at(peer, "1.tif")
+    assert site.requests[0].headers["Proxy-Authorization"] and not stranger.requests
+
+
 def test_no_process_shows_the_urls_of_a_manifest(peer, site, picture):
     path, shown = f"/1?signature={os.urandom(8).hex()}", []
 
@@ -135,6 +146,20 @@ def test_a_server_that_says_to_come_back_much_later_holds_up_no_other(peer, site
     files = {file["file"]: file for file in json.loads(done.stdout)["files"]}
     assert all("come back in" in files[url]["message"] for url in urls)
     assert files[f"{site.url}/1"]["id"] == id_at(peer, "1.tif") and len(limited.requests) <= 6
+
+
+@pytest.mark.parametrize("headers", [{"Retry-After": 1}, {}])
+def test_a_brief_outage_fails_only_the_urls_that_were_under_way(peer, site, picture, headers):
+    body = picture(1)
+
+    def busy_until_a_third_try(request):
+        earlier = [other.path for other in site.requests if other is not request]
+        return (200, {}, body) if any(earlier.count(path) == 3 for path in earlier) else (503, headers, b"")
+
+    site.pages = {f"/{number}": busy_until_a_third_try for number in range(18)}
+    done = peer.run("publish", "--dry-run", "--json", *(site.url + path for path in site.pages), check=False)
+    assert len({request.path for request in site.requests if request.status == 503}) <= 6
+    assert sum("id" in file for file in json.loads(done.stdout)["files"]) >= 12
 
 
 @pytest.mark.parametrize("headers", [{"ETag": '"1"'}, {"Last-Modified": TUESDAY}])
@@ -172,6 +197,12 @@ def test_a_damaged_copy_in_the_cache_is_fetched_again(peer, site, picture, start
 
 def test_a_compressed_answer_is_decoded(peer, site, picture):
     site.pages["/1"] = 200, {"Content-Encoding": "gzip"}, gzip.compress(picture(1))
+    assert id_at(peer, f"{site.url}/1") == id_at(peer, "1.tif")
+
+
+@pytest.mark.parametrize("encoding", ["aws-chunked", "UTF-8", "gzip"])
+def test_a_plain_answer_is_taken_whatever_encoding_it_names(peer, site, picture, encoding):
+    site.pages["/1"] = 200, {"Content-Encoding": encoding}, picture(1)
     assert id_at(peer, f"{site.url}/1") == id_at(peer, "1.tif")
 
 

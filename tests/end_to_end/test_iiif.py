@@ -71,11 +71,18 @@ def test_a_document_that_is_nested_too_deeply_is_bad(sync, client, three_works):
 def test_a_collection_may_stand_within_its_parent(sync, client, three_works):
     for inner in (
         collection("a", "b", id="SITE/top#prints"),
-        collection("a", collection("b", id="urn:etchings"), id="SITE/missing"),
+        collection("a", collection("b", id="urn:etchings"), id="urn:prints"),
         collection("a", id="SITE/unabridged"),
     ):
         done = sync(top=collection(inner, "c"), unabridged=collection("a", "b"))
         assert (done.returncode, titles(client)) == (0, ["a", "b", "c"]), inner
+
+
+def test_an_embedded_list_does_not_stand_in_for_a_document_that_cannot_be_read(sync, client, three_works):
+    top = collection(collection("a", id="SITE/unabridged"), "c")
+    for documents in ({}, {"unabridged": "Down for maintenance"}):
+        done = sync(top=top, **documents)
+        assert (done.returncode, titles(client)) == (1, ["a", "b", "c"]) and "/unabridged" in done.stderr
 
 
 def test_the_rights_nearest_to_the_picture_count(sync, client):
@@ -100,7 +107,7 @@ def test_only_the_part_that_a_canvas_shows_is_published(sync, client, scan):
     def part(**selector):
         return {"type": "SpecificResource", "source": whole, "selector": selector}
 
-    whole = image(1, service=[{"id": "SITE/scan", "type": "ImageService3"}])
+    whole = image(1, service=[{"id": "SITE/login"}, {"id": "SITE/scan", "type": "ImageService3"}])
     bodies = {
         "0,0,5,5": part(type="ImageApiSelector", region="0,0,5,5"),
         "pct:5,0,5,5": part(type="FragmentSelector", value="xywh=percent:5,0,5,5"),

@@ -87,6 +87,18 @@ def test_a_deleted_text_is_still_owed_when_its_name_is_used_again(peer, scan, fo
     assert "lacks its texts" in in_doubt(peer, "f")["f/one.tif"]["message"]
 
 
+def test_a_cleared_title_does_not_return_from_before_the_folder_moved(peer, client, folder):
+    edit(client, "1.tif", title="Private")
+    take_away(peer, "1.tif").rename("f/second.tif")
+    peer.run("publish", folder.rename("g"), "--take-over")
+    edit(client, "second.tif", title="")
+    away = Path("g/second.tif").rename("away.tif")
+    peer.run("publish", "g", "--delete")
+    away.rename("g/1.tif")
+    peer.run("publish", "g")
+    assert (names(client), titles(client)) == (ALL, [])
+
+
 @pytest.mark.parametrize("last_name", ["1.tif", "third.tif"])
 def test_a_cleared_title_does_not_return_from_an_earlier_deletion(peer, client, folder, last_name):
     edit(client, "1.tif", title="Private")
@@ -96,6 +108,20 @@ def test_a_cleared_title_does_not_return_from_an_earlier_deletion(peer, client, 
     take_away(peer, "second.tif").rename(folder / last_name)
     peer.run("publish", "f")
     assert [(listing.title, listing.rights) for listing in client.listings(name=last_name)] == [("", "CC0")]
+
+
+@pytest.mark.parametrize("change", ["rescan", "rights"])
+def test_another_folder_leaves_a_deleted_file_its_texts(peer, client, scan, folder, change):
+    away = take_away(peer, "1.tif")
+    scan("g/poster.tif", 1)
+    for _ in range(2):
+        peer.run("publish", "g", *(["--rights", "Sold"] if change == "rights" else []))
+    if change == "rescan":
+        scan("g/poster.tif", 1.1)
+        peer.run("publish", "g", "--replace")
+    away.rename("f/1.tif")
+    peer.run("publish", "f")
+    assert [listing.rights for listing in client.listings(name="1.tif")] == ["CC0"]
 
 
 def test_a_removed_title_does_not_return_from_an_earlier_deletion(peer, client, scan, folder):

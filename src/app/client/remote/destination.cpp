@@ -46,14 +46,12 @@ std::string address_in(const sockaddr* socket) {
                                           : "");
 }
 
+std::vector<Block> blocks_of(std::initializer_list<std::string_view> texts) { return {texts.begin(), texts.end()}; }
+
 // With IPv6, and at many universities, a local network has public addresses.
-std::vector<Block> private_blocks() {
-  std::vector<Block> blocks;
-  for (const char* text :
-       {"0.0.0.0/8", "10.0.0.0/8", "100.64.0.0/10", "127.0.0.0/8", "169.254.0.0/16", "172.16.0.0/12", "192.0.0.0/24",
-        "192.168.0.0/16", "198.18.0.0/15", "224.0.0.0/3", "::/3", "2001::/32", "2002::/16", "4000::/2", "8000::/1"}) {
-    blocks.emplace_back(text);
-  }
+std::vector<Block> own_blocks() {
+  std::vector<Block> blocks = blocks_of({"0.0.0.0/8", "10.0.0.0/8", "100.64.0.0/10", "127.0.0.0/8", "169.254.0.0/16",
+                                         "172.16.0.0/12", "192.168.0.0/16", "::/127", "fc00::/7", "fe80::/9"});
   ifaddrs* first = nullptr;
   if (getifaddrs(&first) != 0) {
     throw std::system_error(errno, std::generic_category(), "cannot list this machine's networks");
@@ -71,13 +69,25 @@ std::vector<Block> private_blocks() {
   return blocks;
 }
 
-bool is_private_address(std::string_view address) {
-  static const std::vector<Block> kBlocks = private_blocks();
+enum class Network : uint8_t { own, internet, either };
+
+Network network_of(std::string_view address) {
+  static const std::vector<Block> kOwn = own_blocks();
+  // Tunnels, translators and proxies give these to any host, and may have them as a subnet of this machine.
+  static const std::vector<Block> kStandIns =
+      blocks_of({"192.0.0.0/24", "198.18.0.0/15", "64:ff9b:1::/48", "2001::/32", "2002::/16"});
+  static const std::vector<Block> kReserved = blocks_of({"224.0.0.0/3", "::/3", "4000::/2", "8000::/1"});
   // These only wrap an IPv4 address.
   if (Block("::ffff:0:0/96").contains(address) || Block("64:ff9b::/96").contains(address)) {
     address.remove_prefix(12);
   }
-  return std::ranges::any_of(kBlocks, [&](const Block& block) { return block.contains(address); });
+  const auto lies_in = [&](const std::vector<Block>& blocks) {
+    return std::ranges::any_of(blocks, [&](const Block& block) { return block.contains(address); });
+  };
+  if (lies_in(kStandIns)) {
+    return Network::either;
+  }
+  return lies_in(kOwn) ? Network::own : lies_in(kReserved) ? Network::either : Network::internet;
 }
 
 // Spreadsheets hold addresses as a browser shows them.
@@ -136,7 +146,9 @@ Destination Destination::of(std::string_view url) {
     std::array<char, INET6_ADDRSTRLEN> text{};
     inet_ntop(entry->ai_family, address.data(), text.data(), text.size());
     destination.addresses.push_back(entry->ai_family == AF_INET ? text.data() : fmt::format("[{}]", text.data()));
-    destination.private_addresses += is_private_address(address) ? 1 : 0;
+    const Network network = network_of(address);
+    destination.private_addresses += network != Network::internet ? 1 : 0;
+    destination.own_addresses += network == Network::own ? 1 : 0;
   }
   return destination;
 }

@@ -17,12 +17,14 @@ struct Destination {
   std::vector<std::string> addresses;
   // Those that the Internet does not route, or that lie in a subnet of this machine.
   size_t private_addresses = 0;
+  // Those of them that cannot stand for a public host.
+  size_t own_addresses = 0;
 
   // Looks up the host. Throws Rejected if the URL is malformed. REQUIRES: is_url.
   static Destination of(std::string_view url);
   // However an international name is spelled.
   bool has_host(std::string_view name) const;
-  bool is_private() const { return !addresses.empty() && private_addresses == addresses.size(); }
+  bool is_on_own_network() const { return !addresses.empty() && own_addresses == addresses.size(); }
 };
 
 }  // namespace mosaic::app::client

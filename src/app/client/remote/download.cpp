@@ -77,7 +77,7 @@ bool Download::fetch(Link link, const Edition& known) {
   for (size_t redirects = 0; redirects <= kMostRedirects && is_url(link.url); ++redirects) {
     const Destination to = Destination::of(link.url);
     require_permitted(link, to);
-    is_trusted_ = link.is_trusted = link.is_trusted && to.is_private();
+    is_trusted_ = link.is_trusted = link.is_trusted && to.is_on_own_network();
     const Edition here = known.address == hash64(to.url) ? known : Edition();
     if (here.tag.empty() && !here.stamp.empty() && still_has_stamp(to, here.stamp)) {
       return false;

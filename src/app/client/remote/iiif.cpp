@@ -20,7 +20,6 @@ constexpr size_t kDocumentsAtOnce = 6;
 
 struct Source {
   Link link;
-  bool is_embedded = false;
   IiifDocument document;
   // For the links in the document.
   bool is_trusted = false;
@@ -35,9 +34,7 @@ struct Source {
       is_trusted = download.is_trusted();
       document = IiifDocument::of(json_in(download.file()), link.url);
     } catch (const Rejected& rejected) {
-      if (!is_embedded) {
-        document.problems.emplace_back(rejected.what());
-      }
+      document.problems.emplace_back(rejected.what());
     }
   }
 
@@ -92,7 +89,7 @@ class Gathering {
 
 IiifPictures read_iiif(const Link& link) {
   Gathering gathering;
-  std::set<std::pair<std::string, bool>> named{{link.url, false}};
+  std::set<std::string> named{link.url};
   std::atomic<size_t> done = 0;
   for (std::vector level{Source{.link = link}}; !level.empty();) {
     side_by_side(kDocumentsAtOnce, [&](size_t index, const std::atomic<bool>& stop) {
@@ -103,9 +100,9 @@ IiifPictures read_iiif(const Link& link) {
     });
     for (const Source& source : std::exchange(level, {})) {
       gathering.add(source);
-      for (const auto& [url, is_embedded] : source.document.parts) {
-        if (named.emplace(url, is_embedded).second) {
-          level.push_back({.link = {url, source.is_trusted, link.allowed_hosts}, .is_embedded = is_embedded});
+      for (const std::string& url : source.document.parts) {
+        if (named.insert(url).second) {
+          level.push_back({.link = {url, source.is_trusted, link.allowed_hosts}});
         }
       }
     }

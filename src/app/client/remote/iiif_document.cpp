@@ -77,6 +77,19 @@ std::string region_in(std::string_view fragment) {
   return fmt::format("{}{}", fragment.starts_with("percent:") ? "pct:" : "", fragment.substr(fragment.find(':') + 1));
 }
 
+// Version 2 gives a service no type. If none says that it is for images, the first is taken to be.
+const Json& image_service_of(const Json& picture) {
+  for (const Json& service : each(field(picture, {"service"}))) {
+    const auto names_image_api = [&](const char* name) {
+      return link_in(field(service, {name})).find("/image") != std::string::npos;
+    };
+    if (type_of(service).starts_with("ImageService") || names_image_api("profile") || names_image_api("@context")) {
+      return service;
+    }
+  }
+  return first(field(picture, {"service"}));
+}
+
 // The address of as much of the picture as is shown, since the rest may be another work. Empty if that has none.
 std::string url_of(const Json& picture, const Json& selector) {
   std::string whole = link_in(picture);
@@ -90,7 +103,7 @@ std::string url_of(const Json& picture, const Json& selector) {
   if (region == "full") {
     return whole;
   }
-  const Json& service = first(field(picture, {"service"}));
+  const Json& service = image_service_of(picture);
   if (region.empty() || link_in(service).empty()) {
     return "";
   }
@@ -137,9 +150,9 @@ class Reader {
     if (is_embedded) {
       add_manifest_or_collection(member);
     }
-    // Some servers give each reference an empty list.
-    if (!is_only_here) {
-      document_.parts.push_back({url, document_.parts.size() > earlier_parts});
+    // An embedded list may be abridged, and some servers give each reference an empty one.
+    if (!is_only_here && (is_url(url) || document_.parts.size() == earlier_parts)) {
+      document_.parts.push_back(url);
     }
   }
 

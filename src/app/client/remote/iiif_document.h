@@ -7,16 +7,10 @@
 namespace mosaic::app::client {
 
 struct IiifDocument {
-  struct Part {
-    std::string url;
-    // It stands within this document, and need not have one of its own.
-    bool is_embedded = false;
-  };
-
   // One for each picture on each canvas, with its URL as the file.
   std::vector<ManifestRow> rows;
-  // The members and pages of a collection.
-  std::vector<Part> parts;
+  // The URLs of a collection's members and pages.
+  std::vector<std::string> parts;
   // Whatever may stand for a picture that is not among the rows or in the parts.
   std::vector<std::string> problems;
 

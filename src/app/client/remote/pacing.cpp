@@ -6,7 +6,6 @@
 #include <condition_variable>
 #include <map>
 #include <mutex>
-#include <optional>
 #include <thread>
 
 #include "app/client/peer_client.h"
@@ -24,70 +23,88 @@ constexpr seconds kLongestWait{60};
 constexpr seconds kLongestAbsence = std::chrono::years(1);
 constexpr std::array kPassingFailures = {408L, 429L, 500L, 502L, 503L, 504L};
 
-class Servers {
+// Locking it gives one of the rights to have a request under way.
+class Turns {
  public:
-  // The right to have a request under way.
-  class Turn {
-   public:
-    explicit Turn(Servers& servers) : servers_(servers) {
-      std::unique_lock lock(servers_.mutex_);
-      servers_.turn_ended_.wait(lock, [&] { return servers_.turns_ < kRequestsAtOnce; });
-      ++servers_.turns_;
-    }
-    Turn(const Turn&) = delete;
-    Turn& operator=(const Turn&) = delete;
-    ~Turn() {
-      const std::lock_guard lock(servers_.mutex_);
-      --servers_.turns_;
-      servers_.turn_ended_.notify_one();
-    }
-
-   private:
-    Servers& servers_;
-  };
-
-  void note_absence(const Destination& server, seconds length) {
-    const std::lock_guard lock(mutex_);
-    back_at_[{server.host, server.port}] = SteadyClock::now() + std::min(length, kLongestAbsence);
+  void lock() {
+    std::unique_lock guard(mutex_);
+    turn_ended_.wait(guard, [&] { return taken_ < kRequestsAtOnce; });
+    ++taken_;
   }
 
-  void require_present(const Destination& server) {
-    const std::lock_guard lock(mutex_);
-    const auto found = back_at_.find({server.host, server.port});
-    if (const auto now = SteadyClock::now(); found != back_at_.end() && found->second > now) {
-      throw Rejected("not_found", fmt::format("it cannot be fetched: its server asks you to come back in {} s",
-                                              std::chrono::ceil<seconds>(found->second - now).count()));
-    }
+  void unlock() {
+    const std::lock_guard guard(mutex_);
+    --taken_;
+    turn_ended_.notify_one();
   }
 
  private:
   std::mutex mutex_;
   std::condition_variable turn_ended_;
-  size_t turns_ = 0;
-  std::map<std::pair<std::string, std::string>, SteadyClock::time_point> back_at_;
+  size_t taken_ = 0;
+};
+
+class Server {
+ public:
+  static Server& at(const Destination& to) {
+    static std::mutex mutex;
+    static std::map<std::pair<std::string, std::string>, Server> servers;
+    const std::lock_guard lock(mutex);
+    return servers[{to.host, to.port}];
+  }
+
+  // A request that waits keeps its turn at this server, so the others do not spend their tries on the same outage.
+  WebAnswer ask_patiently(const Destination& to, const WebRequest& request) {
+    const std::lock_guard turn(turns_);
+    for (int tries = 1;; ++tries) {
+      WebAnswer answer = ask_once(to, request);
+      const bool is_busy = answer.has_timed_out || std::ranges::count(kPassingFailures, answer.status) > 0;
+      note(is_busy, answer.retry_after, tries == kMostTries);
+      if (is_busy) {
+        require_present();
+      }
+      if (!is_busy || tries == kMostTries) {
+        return answer;
+      }
+      std::this_thread::sleep_for(std::max(answer.retry_after, seconds(tries)));
+    }
+  }
+
+ private:
+  WebAnswer ask_once(const Destination& to, const WebRequest& request) {
+    static Turns of_all_servers;
+    const std::lock_guard turn(of_all_servers);
+    require_present();
+    return ask(to, request);
+  }
+
+  void note(bool is_busy, seconds retry_after, bool is_last_try) {
+    const std::lock_guard lock(mutex_);
+    const auto now = SteadyClock::now();
+    busy_since_ = is_busy ? std::min(busy_since_, now) : SteadyClock::time_point::max();
+    if (is_busy && (retry_after > kLongestWait || (is_last_try && now - busy_since_ > kLongestWait))) {
+      back_at_ = std::max(back_at_, now + std::min(retry_after, kLongestAbsence));
+    }
+  }
+
+  void require_present() {
+    const std::lock_guard lock(mutex_);
+    if (const auto now = SteadyClock::now(); back_at_ > now) {
+      throw Rejected("not_found", fmt::format("it cannot be fetched: its server asks you to come back in {} s",
+                                              std::chrono::ceil<seconds>(back_at_ - now).count()));
+    }
+  }
+
+  Turns turns_;
+  std::mutex mutex_;
+  SteadyClock::time_point busy_since_ = SteadyClock::time_point::max();
+  SteadyClock::time_point back_at_;
 };
 
 }  // namespace
 
 WebAnswer ask_in_turn(const Destination& to, const WebRequest& request) {
-  static Servers servers;
-  for (int tries = 1;; ++tries) {
-    std::optional<Servers::Turn> turn(std::in_place, servers);
-    servers.require_present(to);
-    WebAnswer answer = ask(to, request);
-    if (!answer.has_timed_out && std::ranges::count(kPassingFailures, answer.status) == 0) {
-      return answer;
-    }
-    if (tries == kMostTries || answer.retry_after > kLongestWait) {
-      if (answer.retry_after > seconds(0)) {
-        servers.note_absence(to, answer.retry_after);
-        servers.require_present(to);
-      }
-      return answer;
-    }
-    turn.reset();
-    std::this_thread::sleep_for(std::max(answer.retry_after, seconds(tries)));
-  }
+  return Server::at(to).ask_patiently(to, request);
 }
 
 }  // namespace mosaic::app::client

@@ -5,6 +5,7 @@
 #include <array>
 #include <fstream>
 #include <memory>
+#include <optional>
 
 #include "app/client/peer_client.h"
 #include "app/client/remote/libcurl.h"
@@ -74,9 +75,8 @@ std::string stamp_of(const Transfer& transfer) {
              : fmt::format("{} {}", modified, transfer.get<curl_off_t>(CURLINFO_CONTENT_LENGTH_DOWNLOAD_T));
 }
 
-}  // namespace
-
-WebAnswer ask(const Destination& to, const WebRequest& request) {
+// Nothing if the body is to be decoded, and is not in the encoding that its header names.
+std::optional<WebAnswer> exchange_with(const Destination& to, const WebRequest& request, bool decodes) {
   const List addresses = list_of(fmt::format("{}:{}:{}", to.host, to.port, fmt::join(to.addresses, ",")));
   const List condition = list_of("If-None-Match: " + request.unless_tag);
   std::array<char, CURL_ERROR_SIZE> error{};
@@ -100,6 +100,7 @@ WebAnswer ask(const Destination& to, const WebRequest& request) {
   transfer.set(CURLOPT_USERAGENT, "mosaic curl/" LIBCURL_VERSION);
   // A body that is compressed all the same is decoded.
   transfer.set(CURLOPT_ACCEPT_ENCODING, "identity");
+  transfer.set(CURLOPT_HTTP_CONTENT_DECODING, decodes ? 1L : 0L);
   transfer.set(CURLOPT_NOBODY, request.file.empty() ? 1L : 0L);
   transfer.set(CURLOPT_FAILONERROR, 1L);
   transfer.set(CURLOPT_NOSIGNAL, 1L);
@@ -116,20 +117,31 @@ WebAnswer ask(const Destination& to, const WebRequest& request) {
   if (result == CURLE_FILESIZE_EXCEEDED || body.bytes > body.most_bytes) {
     reject_as_longer_than(request.most_bytes);
   }
+  if (decodes && result == CURLE_BAD_CONTENT_ENCODING) {
+    return std::nullopt;
+  }
   body.file.close();
   if (!request.file.empty() && !body.file) {
-    return {.error = "cannot write " + request.file.string()};
+    return WebAnswer{.error = "cannot write " + request.file.string()};
   }
   if (result != CURLE_OK && result != CURLE_HTTP_RETURNED_ERROR) {
-    return {.error = error.front() != 0 ? error.data() : LIBCURL(curl_easy_strerror)(result),
-            .has_timed_out = result == CURLE_OPERATION_TIMEDOUT};
+    return WebAnswer{.error = error.front() != 0 ? error.data() : LIBCURL(curl_easy_strerror)(result),
+                     .has_timed_out = result == CURLE_OPERATION_TIMEDOUT};
   }
   const char* location = transfer.get<const char*>(CURLINFO_REDIRECT_URL);
-  return {.status = transfer.get<long>(CURLINFO_RESPONSE_CODE),
-          .location = location != nullptr ? location : "",
-          .retry_after = std::chrono::seconds(transfer.get<curl_off_t>(CURLINFO_RETRY_AFTER)),
-          .tag = fits_in_a_header(transfer.header("ETag")) ? transfer.header("ETag") : "",
-          .stamp = stamp_of(transfer)};
+  return WebAnswer{.status = transfer.get<long>(CURLINFO_RESPONSE_CODE),
+                   .location = location != nullptr ? location : "",
+                   .retry_after = std::chrono::seconds(transfer.get<curl_off_t>(CURLINFO_RETRY_AFTER)),
+                   .tag = fits_in_a_header(transfer.header("ETag")) ? transfer.header("ETag") : "",
+                   .stamp = stamp_of(transfer)};
+}
+
+}  // namespace
+
+// Object stores echo whatever `Content-Encoding` an upload had.
+WebAnswer ask(const Destination& to, const WebRequest& request) {
+  const std::optional<WebAnswer> decoded = exchange_with(to, request, true);
+  return decoded ? *decoded : *exchange_with(to, request, false);
 }
 
 void reject_as_longer_than(size_t most_bytes) {

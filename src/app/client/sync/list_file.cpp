@@ -35,14 +35,6 @@ bool awaits_return(const Entry& entry) { return was_deleted(entry) && !entry.is_
 
 uint64_t run_of_deletion(const Entry& entry) { return std::max(entry.note->since, entry.note->gone_since); }
 
-// Whether one of `kin` has been listed since it was deleted, and so has a later word on its texts.
-bool is_outdated(const Entry& deleted, const Entries& kin) {
-  return any(kin, [&](const Entry& other) {
-    return other.note && other.was_listed() &&
-           (deleted.note->is_moving ? run_of_deletion(other) : other.note->since) > run_of_deletion(deleted);
-  });
-}
-
 Entries joined(Entries entries, const Entries& more) {
   entries.insert(entries.end(), more.begin(), more.end());
   return entries;
@@ -93,6 +85,20 @@ class FileListing {
     return those(entries, [&](const Entry& entry) { return now_.is_like(file_, page, entry); });
   }
   bool is_held(const Entry& entry) const { return now_.is_held(entry.key.image); }
+
+  bool was_ours(const Entry& entry) const {
+    return is_ours(entry) ||
+           (entry.note && std::ranges::count(entry.note->claims, file_.collection, &Claim::collection) > 0);
+  }
+
+  // Whether one of `kin` has surely been listed since it was deleted, and so has a later word on its texts.
+  // Another folder has no word on those of this one.
+  bool is_outdated(const Entry& deleted, const Entries& kin) const {
+    return deleted.note->gone_since != 0 && any(kin, [&](const Entry& other) {
+             return other.note && other.was_listed() && (was_ours(other) || !was_ours(deleted)) &&
+                    (deleted.note->is_moving ? run_of_deletion(other) : other.note->since) > run_of_deletion(deleted);
+           });
+  }
 
   void require_name_of_one_work() const {
     if (file_.naming == Naming::name_column && !earlier_.empty()) {
@@ -175,7 +181,7 @@ class FileListing {
     if (!is_settled) {
       begin_moves(sources, listing);
     }
-    mark_as_moving(those(deleted, [&](const Entry& entry) { return &entry != &own; }));
+    mark_as_moving(those(deleted, [&](const Entry& entry) { return &entry != &own && was_ours(entry); }));
     if (own.live && own.live->state == Listing::State::saved) {
       erase_taken_texts(page, entries);
     }
@@ -202,7 +208,9 @@ class FileListing {
 
   // Or else a text that the user clears or removes later could come back from there.
   void erase_taken_texts(const Page& page, const Entries& entries) {
-    for (const Entry* taken : like(page, moving(those(joined(entries, now_.holdings.named(name_)), awaits_return)))) {
+    const Entries deleted = those(joined(entries, now_.holdings.named(name_)),
+                                  [&](const Entry& entry) { return awaits_return(entry) && was_ours(entry); });
+    for (const Entry* taken : like(page, moving(deleted))) {
       Note moved = *taken->note;
       moved.is_gone = false;
       moved.texts_when_gone = {};
@@ -348,7 +356,7 @@ class FileListing {
   Entries deleted_listings_of(const Page& page, const Entries& entries) {
     Entries same = those(entries, [&](const Entry& entry) {
       return awaits_return(entry) &&
-             ((entry.key.name == name_ && !entry.note->is_moving) || !is_outdated(entry, entries));
+             ((entry.key.name == name_ && was_ours(entry) && !entry.note->is_moving) || !is_outdated(entry, entries));
     });
     const bool is_listed = any(entries, &Entry::is_live);
     if (is_listed || !with_this_name(same).empty()) {
@@ -461,6 +469,9 @@ class FileListing {
     for (const Entry* entry : entries) {
       Note moving = *entry->note;
       moving.is_moving = true;
+      if (was_deleted(*entry) && moving.gone_since == 0) {
+        moving.gone_since = now_.run.number - 1;
+      }
       note(entry->key, moving);
     }
   }

@@ -92,7 +92,11 @@ class Orphans {
           Workers& workers)
       : selection_(selection), plan_(plan), survey_(survey), likeness_(likeness), options_(options), workers_(workers) {
     for (size_t position = 0; position < selection.files.size(); ++position) {
-      files_named_[selection.files[position].name].push_back(position);
+      const File& file = selection.files[position];
+      files_named_[file.name].push_back(position);
+      if (file.pages.size() == 1 && any(holdings_.named(tag_of(file.name)), &Entry::is_live)) {
+        ++listed_names_showing_[file.pages.front().id];
+      }
     }
   }
 
@@ -131,6 +135,11 @@ class Orphans {
   }
 
  private:
+  // The user may have kept a placeholder out, and it then raises no doubt.
+  bool may_be_placeholder(const File& file) {
+    return file.is_remote || (file.pages.size() == 1 && listed_names_showing_[file.pages.front().id] > 1);
+  }
+
   // Whether a file of its name has its picture, may have it, or has followed it and leaves it to --replace.
   bool has_file(const Entry& entry) {
     return std::ranges::any_of(files_named_[entry.live->name], [&](size_t position) {
@@ -144,7 +153,7 @@ class Orphans {
       };
       return std::ranges::any_of(file.pages, [&](const Page& page) { return page.is(entry.key.image); }) ||
              (std::ranges::any_of(entry.note->claims, is_its_claim) &&
-              (is_unsettled || std::ranges::any_of(file.pages, follows_it)));
+              (is_unsettled || may_be_placeholder(file) || std::ranges::any_of(file.pages, follows_it)));
     });
   }
 
@@ -204,11 +213,15 @@ class Orphans {
     for (const Orphan& orphan : orphans_) {
       missing[orphan.collection].push_back(orphan.entry);
     }
+    const auto has_lost_file = [&](const Entry& entry) {
+      return std::ranges::any_of(entry.note->claims,
+                                 [&](const Claim& one) { return selection_.has_lost_file_of(one); });
+    };
     for (const auto& [collection, entries] : missing) {
       if (!selection_.whole_folders().at(collection).is_of_urls) {
-        blind_spot_ = std::max(blind_spot_, selection_.look_for(entries, collection));
+        blind_spot_ = std::max(blind_spot_, selection_.look_for(those(entries, has_lost_file), collection));
       } else if (options_.deletes && !options_.iiif.empty()) {
-        selection_.read_iiif_again();
+        late_problems_ = selection_.read_iiif_again();
       }
     }
   }
@@ -279,6 +292,9 @@ class Orphans {
       if (!folder.unreadable_part.empty() && (lost_[collection] + kept_[collection].size() > 0 || !folder.is_of_urls)) {
         refuse(fmt::format("not all of {} can be read", folder.unreadable_part.string()));
       }
+    }
+    if (!orphans_.empty() && !late_problems_.empty()) {
+      refuse(late_problems_.front());
     }
     if (!orphans_.empty() && selection_.has_manifest_changed()) {
       refuse("the manifest has changed since it was read; give the command again");
@@ -384,8 +400,11 @@ class Orphans {
   const Holdings holdings_ = survey_.holdings();
   const std::set<ImageId> disputed_ = disputed_images(selection_, plan_);
   std::map<std::string, std::vector<size_t>> files_named_;
+  std::map<ImageId, size_t> listed_names_showing_;
   std::vector<Orphan> orphans_;
   std::filesystem::path blind_spot_;
+  // Of the second reading of IIIF documents.
+  std::vector<std::string> late_problems_;
   std::map<Collection, Entries> kept_;
   std::map<Collection, size_t> lost_;
   size_t awaited_rescans_ = 0;

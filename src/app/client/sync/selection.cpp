@@ -433,12 +433,16 @@ bool Selection::may_have_lain_in(const fs::path& below, Collection collection, c
 }
 
 fs::path Selection::look_for(const Entries& missing, Collection collection, const fs::path& below) {
-  const fs::path folder = whole_folders_.at(collection).path / below;
+  fs::path folder = whole_folders_.at(collection).path / below;
   fs::path blind_spot;
   // A disk that is not mounted leaves hidden files at most.
   bool is_empty = !below.empty();
   std::error_code error;
-  for (const fs::directory_entry& found : fs::directory_iterator(folder, error)) {
+  const fs::directory_iterator contents(folder, error);
+  if (error) {
+    return folder;
+  }
+  for (const fs::directory_entry& found : contents) {
     const fs::path name = found.path().filename();
     is_empty &= name.native().starts_with('.');
     if (found.is_regular_file(error)) {
@@ -455,10 +459,12 @@ fs::path Selection::look_for(const Entries& missing, Collection collection, cons
   return is_empty ? folder : blind_spot;
 }
 
-void Selection::read_iiif_again() {
-  for (const ManifestRow& row : read_iiif(link_to(options_.iiif)).rows) {
+std::vector<std::string> Selection::read_iiif_again() {
+  const IiifPictures pictures = read_iiif(link_to(options_.iiif));
+  for (const ManifestRow& row : pictures.rows) {
     note_presence(row.file);
   }
+  return pictures.problems;
 }
 
 void Selection::note_presence(const fs::path& file) {

@@ -41,11 +41,11 @@ class Selection {
   // The claims on a live listing that no file of the command has, with those lapsed whose file or row is gone.
   std::vector<Claim> review_claims(const Entry& entry) const;
   // Reads one of those folders anew, wherever these listings' files may have lain. Files that are hidden, or have come
-  // since the command began, then count as there. Returns such a subfolder that is empty or a link, if there is one.
+  // since the command began, then count as there. Returns such a folder that is unreadable, empty or a link, if any.
   std::filesystem::path look_for(const Entries& missing, Collection collection,
                                  const std::filesystem::path& below = {});
-  // Pictures that have come since the command began then count as there.
-  void read_iiif_again();
+  // Pictures that have come since the command began then count as there. Returns what could not be read.
+  std::vector<std::string> read_iiif_again();
   bool has_manifest_changed() const;
 
   // A collection has one hash while its manifest gives names, and another while it gives none. This leads from those
