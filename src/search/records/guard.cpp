@@ -118,7 +118,7 @@ std::optional<Objection> object_to_ended(const Arrival& arrival) {
   return objection;
 }
 
-// The more detailed geometry wins. Among equals a publisher may correct its own, but not what another's listing shows.
+// The more detailed geometry wins, and among equals the later. But what another's listing shows can only be completed.
 std::optional<Objection> object_to_geometry(const Arrival& arrival) {
   const StoredRecord& record = arrival.record;
   if (!record.summary || arrival.statement.has_spared_from()) {
@@ -134,7 +134,9 @@ std::optional<Objection> object_to_geometry(const Arrival& arrival) {
     return other.live && other.slot.publisher != arrival.slot.publisher;
   });
   const uint32_t detail = arrival.statement.detail();
-  if (arrival.statement.keeps_geometry() || stored.detail() > detail || (stored.detail() == detail && others_list_it)) {
+  const bool only_adds =
+      detail > stored.detail() && (stored.detail() == 0 || layout::Tag{arrival.statement.completes()} == stored.tag());
+  if (arrival.statement.keeps_geometry() || stored.detail() > detail || (others_list_it && !only_adds)) {
     return Objection{.kind = Objection::Kind::geometry_stays, .geometry = std::move(stored)};
   }
   if (arrival.version < record.body_version) {

@@ -83,6 +83,22 @@ Edits edits(const PublishJob& job, const Label& now, dht::Version version) {
   return edits;
 }
 
+// A more detailed one of its own keeps only the part that the stored one lacks.
+void adopt_geometry(PublishJob& job, layout::Geometry stored) {
+  NewRecord& record = job.record;
+  job.keeps_geometry |= record.geometry().detail() <= stored.detail();
+  job.completes = stored.tag();
+  if (job.keeps_geometry || stored.summary.width != 0) {
+    record.summary.width = stored.summary.width;
+    record.summary.height = stored.summary.height;
+  }
+  if (job.keeps_geometry || !stored.keypoints.empty()) {
+    record.summary.keypoint_count = stored.summary.keypoint_count;
+    record.body.keypoints = std::move(stored.keypoints);
+    record.body.insets = std::move(stored.insets);
+  }
+}
+
 }  // namespace
 
 bool PublishJob::can_stand_in() const {
@@ -134,6 +150,7 @@ NewListing PublishJob::listing(dht::Version version) const {
           .amends = stored.version,
           .origin = stored.origin,
           .keeps_geometry = keeps_geometry,
+          .completes = completes,
           .unless_removed = edit.unless_removed,
           .unless_removed_after = edit.unless_removed_after,
           .frees_shared_thumbnail = stored_thumbnail.frees_shared,
@@ -185,10 +202,7 @@ std::optional<Failure> PublishJob::meet(Objection objection) {
           objection.geometry.summary.keypoint_count != objection.geometry.keypoints.size()) {
         break;
       }
-      keeps_geometry = true;
-      record.summary = objection.geometry.summary;
-      record.body.keypoints = std::move(objection.geometry.keypoints);
-      record.body.insets = std::move(objection.geometry.insets);
+      adopt_geometry(*this, std::move(objection.geometry));
       return std::nullopt;
     case Objection::Kind::in_debt:
     case Objection::Kind::in_lasting_debt:

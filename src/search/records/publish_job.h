@@ -25,6 +25,8 @@ struct PublishJob {
   dht::Ticket ticket;
   // The record's geometry was copied from the stored one.
   bool keeps_geometry = false;
+  // As in NewListing.
+  layout::Tag completes{};
   // Of the geometry that the request had.
   uint32_t brought_detail = 0;
   // The live listing of this image and name, as far as it is known.

@@ -148,6 +148,7 @@ void add_listing(dht::Batch& batch, const PublisherKey& key, const NewRecord& re
   statement.set_amends(static_cast<uint64_t>(listing.amends));
   statement.set_origin(static_cast<uint64_t>(listing.origin));
   statement.set_keeps_geometry(listing.keeps_geometry);
+  statement.set_completes(static_cast<uint64_t>(listing.completes));
   statement.set_unless_removed(listing.unless_removed);
   if (listing.unless_removed_after) {
     *statement.mutable_unless_removed_after() = encode_rank(*listing.unless_removed_after);

@@ -27,6 +27,8 @@ struct NewListing {
   dht::Version origin = dht::Version::none;
   // The record's geometry was copied from the stored one, and is no correction of it.
   bool keeps_geometry = false;
+  // Of a stored geometry, all of whose parts the record's has kept.
+  layout::Tag completes{};
   bool unless_removed = false;
   std::optional<Rank> unless_removed_after;
   // The write deletes the shared thumbnail.

@@ -239,5 +239,22 @@ TEST_F(Amendments, ARefusedPublishOfTheLargestImageChangesNothing) {
   EXPECT_FALSE(world.run(network.node(kOurs).publisher().remove_named(edit.name, network.in(10s, kOurs)))->wrote);
 }
 
+TEST_F(Amendments, AnotherPublisherAddsOnlyThePartOfTheGeometryThatIsMissing) {
+  const vision::Features whole = with_keypoints(made_up_image(2));
+  vision::Features other = whole;
+  other.width = other.height = 0;
+  ASSERT_TRUE(network.publish(kOurs, {.descriptors = whole.descriptors, .width = whole.width, .height = whole.height}));
+  ASSERT_TRUE(network.publish(kTheirs, other));
+  EXPECT_TRUE(network.read(id_of(whole)).has_keypoints);
+  EXPECT_EQ(network.read(id_of(whole)).width, whole.width);
+
+  ASSERT_TRUE(network.publish(kOurs, {.descriptors = image.descriptors, .keypoints = image.keypoints}));
+  other = image;
+  other.keypoints.assign(other.keypoints.size(), {});
+  ASSERT_TRUE(network.publish(kTheirs, other));
+  EXPECT_EQ(network.read(id).width, image.width);
+  EXPECT_EQ(network.read(id, Extra::body).body.keypoints, NewRecord::of(image).body.keypoints);
+}
+
 }  // namespace
 }  // namespace mosaic::search
