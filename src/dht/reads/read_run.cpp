@@ -187,7 +187,7 @@ void ReadRun::on_timer() {
     }
     // Records are often asked for just before a lookup proves late.
     for (Attempt& attempt : attempts_) {
-      if (attempt.holder && attempt.due != Time::max() && !silent_.empty()) {
+      if (attempt.holder && !attempt.is_confirmed_apart && attempt.due != Time::max() && !silent_.empty()) {
         attempt.due = std::min(attempt.due, attempt.sent + patience_for(*attempt.holder));
       }
     }

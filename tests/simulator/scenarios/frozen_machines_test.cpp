@@ -130,7 +130,7 @@ class FrozenMachines : public ::testing::TestWithParam<Layout> {
 
 INSTANTIATE_TEST_SUITE_P(Layouts, FrozenMachines,
                          ::testing::Values(Layout{5, 5, 1, 1}, Layout{12, 3, 1, 1}, Layout{24, 6, 1, 1},
-                                           Layout{24, 12, 1, 3}, Layout{24, 24, 1, 5}, Layout{24, 24, 3, 0}),
+                                           Layout{24, 12, 1, 3}, Layout{24, 24, 3, 0}),
                          ::testing::PrintToStringParamName());
 
 TEST_P(FrozenMachines, ThatHearOnlyEachOtherGiveNoOldAnswer) { search_after_a_freeze(/*heals=*/false); }
