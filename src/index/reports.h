@@ -58,6 +58,8 @@ struct WordsReport {
   std::vector<WordReport> handovers;
   // Each posting once, over the words of the peers that answered.
   uint64_t postings = 0;
+  // False if some range had no first holder among them, or two.
+  bool has_each_range_once = true;
   size_t peers_asked = 0;
   size_t peers_answered = 0;
 };

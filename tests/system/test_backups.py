@@ -13,10 +13,24 @@ from pathlib import Path
 import pytest
 from end_to_end.proxy import proxying
 
+from .clocks import Clocks
 from .faults import shell
 from .images import descriptors, near_copy
-from .marks import require, takes_minutes
-from .peers import command, kill, patiently, ranges, running, settle, start, stop, succeeded, sure, wait_until_ready
+from .marks import open_bug, require, takes_minutes
+from .peers import (
+    command,
+    join,
+    kill,
+    patiently,
+    ranges,
+    running,
+    settle,
+    start,
+    stop,
+    succeeded,
+    sure,
+    wait_until_ready,
+)
 from .pictures import picture, rescan, save
 from .timing import each, together
 
@@ -25,6 +39,16 @@ from .timing import each, together
 
 def thumbnail_status(peer, image):
     return patiently(lambda: peer.get(image, "/thumbnail")).status
+
+
+def lose_widest_range(site, peers):
+    """Returns the survivor that has run `recover`."""
+    widest = min(ranges(peers), key=lambda view: int(view["range"].split("/")[1]))
+    kill([site.at(address) for address in widest["serving"]])
+    first = running(peers)[0]
+    time.sleep(15)
+    first.must("recover", "--accept-data-loss")
+    return first
 
 
 def put_back(peers):
@@ -68,11 +92,7 @@ def test_a_restore_puts_back_what_dead_peers_held(site):
     peers = site.found(8)
     saved = peers[0].save_numbered(range(200))
     assert peers[0].ask("backup", "all.backup")["listings"] == 200
-    widest = min(ranges(peers), key=lambda view: int(view["range"].split("/")[1]))
-    kill([site.at(address) for address in widest["serving"]])
-    first = running(peers)[0]
-    time.sleep(15)
-    first.must("recover", "--accept-data-loss")
+    first = lose_widest_range(site, peers)
     lost = [number for number in saved if not first.has(saved[number])]
     assert lost
 
@@ -82,6 +102,22 @@ def test_a_restore_puts_back_what_dead_peers_held(site):
     assert first.sure_tally(saved, near_copy) == {"found": 209}
     assert {listing["id"] for listing in first.catalogue()} == set(saved.values())
     assert not first.has(removed)
+
+
+@takes_minutes(1)
+@open_bug("slow-calendar-lets-a-restore-undo-writes", sometimes=True)
+def test_a_restore_undoes_no_removal_by_id_of_a_lost_listing_whatever_the_calendars(site):
+    peers = site.found(8)
+    ahead = site.new_peer("--client-only")
+    Clocks([ahead]).sleep(600)
+    join(peers[0], [ahead])
+    saved = ahead.save_numbered(range(60))
+    ahead.must("backup", "all.backup")
+    ahead.kill()
+    first = lose_widest_range(site, peers)
+    each(first.erase, saved.values())
+    first.must("restore", "all.backup")
+    assert not any(each(first.has, saved.values()))
 
 
 @pytest.mark.parametrize("which", [[], ["--mine"]])

@@ -70,3 +70,16 @@ def test_a_search_that_misses_a_range_is_called_partial(browser, tmp_path):
         page.until(lambda: page.peer.request("POST", "/v1/search", path.read_bytes()).json().get("partial") is False)
         page.click("Try again")
         page.until_it_says("a.jpg: Nothing was found.")
+
+
+def test_the_count_of_details_is_unknown_while_a_range_has_no_first_holder(browser):
+    with running_network(5, ["--split-at", 1_000_000]) as network:
+        for number in range(5):
+            body = bytes(range(number, number + 128))
+            assert network.peers[0].request("POST", "/v1/images", body, "application/x-descriptors").status == 200
+        holders = network.peers[0].request("GET", "/v1/words").json()["largest"][0]["holders"]
+        page = Page(browser, next(peer for peer in network.peers if peer.address not in holders[:3]))
+        page.open("network")
+        page.until(lambda: "Details indexed5" in page.texts("#figures .card"))
+        with paused([peer for peer in network.peers if peer.address in holders[:3]]):
+            page.until(lambda: "Details indexedunknown" in page.texts("#figures .card"))

@@ -128,6 +128,7 @@ Reply list_words(Call call) {
   const dht::CopyCounter& copies = call.site.health.copy_counter();
   co_return json_response({{"words", call.site.node.index().status().words},
                            {"postings", report.postings},
+                           {"each_range_once", report.has_each_range_once},
                            {"peers_asked", report.peers_asked},
                            {"peers_answered", report.peers_answered},
                            {"largest", describe(report.largest, copies)},

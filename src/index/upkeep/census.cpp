@@ -1,6 +1,7 @@
 #include "index/upkeep/census.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <set>
 #include <utility>
@@ -82,6 +83,10 @@ wire::WordList Census::list_words(size_t count) {
   list.set_bytes_until_full(store_.bytes_until_full());
   if (count == 0) {
     return list;
+  }
+  list.set_led_share(0);
+  for (const dht::RangeStatus& status : dht_.status().ranges) {
+    list.set_led_share(list.led_share() + (dht_.leads(status.range.first) ? std::ldexp(1.0, -status.range.depth) : 0));
   }
   std::vector<WordReport> held;
   for (const auto& [word, length] : store_.lists_in({})) {
@@ -168,6 +173,9 @@ Task<WordsReport> Census::report(size_t count, Time deadline) {
       dht_.directory().peers_near(dht::Key{static_cast<uint64_t>(dht_.self().id)}, kMaxPeersAsked);
   WordsReport report;
   std::map<Word, WordReport> seen;
+  // Sums of powers of two are exact.
+  double led_share = 0;
+  bool is_share_known = true;
   while (report.peers_asked < peers.size() && clock_.now() < deadline) {
     std::vector<Task<std::optional<wire::WordList>>> asking;
     while (report.peers_asked < peers.size() && asking.size() < kPeersAskedAtOnce) {
@@ -178,12 +186,15 @@ Task<WordsReport> Census::report(size_t count, Time deadline) {
       if (list) {
         ++report.peers_answered;
         report.postings += list->led_postings();
+        led_share += list->led_share();
+        is_share_known &= list->has_led_share();
         for (const wire::WordLoad& view : list->words()) {
           add_view(seen[Word{view.word()}], view);
         }
       }
     }
   }
+  report.has_each_range_once = !is_share_known || led_share == 1;
 
   std::vector<WordReport> words;
   words.reserve(seen.size());

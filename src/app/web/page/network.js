@@ -43,7 +43,7 @@ function showFigures() {
   const figures = {
     "Peers known": status.peers,
     "Live copies": status.health.copies,
-    "Details indexed": words?.postings,
+    "Details indexed": words?.each_range_once === false ? null : words?.postings,
     Words: vocabulary.words,
     Splits: vocabulary.splits,
     Merges: vocabulary.merges,
