@@ -157,9 +157,11 @@ bool Config::is_settled_by(std::span<const Assent> assents) const {
   }
 
   // The other two quorums count only runs that began before the phase. Otherwise two phases that overlap could each
-  // rest on a voter that has forgotten the other.
+  // rest on a voter that has forgotten the other. And the named run must have ended by then, or it and a copy of its
+  // folder could vote on the two sides of a partition.
   const auto is_known = [](const Assent& one, const PeerInfo& named) {
-    return one.was_known || one.voter.incarnation == named.incarnation;
+    const bool succeeds_it = one.voter.address == named.address || one.heir_of == named.incarnation;
+    return (one.was_known && succeeds_it) || one.voter.incarnation == named.incarnation;
   };
   const size_t known_and_saved =
       seats([&](const Assent& one, const PeerInfo& named) { return one.is_saved && is_known(one, named); });

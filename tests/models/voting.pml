@@ -5,7 +5,7 @@
 
 /* -DBROKEN=RULE leaves a rule out. */
 mtype = {NONE, RECOVERY_QUORUM, UNANIMITY, ONE_RESTARTED, RUNS_KNOWN_BEFORE, UNSAVED_ONLY_WITH_ALL, ENOUGH_SAVED,
-         ENOUGH_HEIRS, SILENT_ONCE_MARKED};
+         ENOUGH_HEIRS, SILENT_ONCE_MARKED, NAMED_RUN_ENDED};
 #ifndef BROKEN
 #define BROKEN NONE
 #endif
@@ -32,6 +32,10 @@ mtype = {NONE, RECOVERY_QUORUM, UNANIMITY, ONE_RESTARTED, RUNS_KNOWN_BEFORE, UNS
 #ifndef ONLY_STOPS
 #define ONLY_STOPS 0
 #endif
+/* -DCOPIED=N: copies of the last N voters' folders run at other addresses, beside the voters. Each is an old disk. */
+#ifndef COPIED
+#define COPIED 0
+#endif
 #define BALLOTS 2
 #define EVERYBODY 255
 #define MAJORITY (VOTERS / 2 + 1)
@@ -49,7 +53,7 @@ byte marked_promised[VOTERS], marked_ballot[VOTERS], marked_value[VOTERS];
 byte unknown[BALLOTS + 1];
 /* For each proposer, the voters that have answered in this phase. */
 byte asked[BALLOTS + 1];
-byte forgotten, decided;
+byte forgotten = COPIED, decided;
 
 inline save() {
   saved_promised[voter] = promised[voter];
@@ -107,6 +111,19 @@ end:
           :: else
           fi;
           count_vote()
+       fi;
+       voter = 0
+     }
+  /* At worst, a copy agrees to everything and tells of nothing. */
+  :: atomic {
+       COPIED > 0 && !(QUORUM && accepting);
+       select (voter : 0 .. VOTERS - 1);
+       if
+       :: voter >= VOTERS - COPIED && !(asked[ballot] & (1 << voter)) ->
+          asked[ballot] = asked[ballot] | (1 << voter);
+          votes++;
+          known_votes = known_votes + (BROKEN == NAMED_RUN_ENDED)
+       :: else
        fi;
        voter = 0
      }

@@ -85,6 +85,21 @@ TEST(Quorum, HasUnsavedVotesOnlyIfAllVoteAndThreeSave) {
   EXPECT_FALSE(founded(5).is_settled_by(Assents{{peer(1)}, {peer(2)}, unsaved(peer(3))}));
 }
 
+TEST(Quorum, ACopyThatMayRunBesideItsVoterCountsOnlyAsAnOldDisk) {
+  const auto copy_of = [](uint32_t number) {
+    PeerInfo run = restarted(number);
+    ++run.address.port;
+    return run;
+  };
+  EXPECT_FALSE(is_quorum(founded(4), {peer(1), peer(2), copy_of(3)}));
+  EXPECT_FALSE(is_quorum(founded(6), {peer(1), peer(2), peer(3), copy_of(4)}));
+  EXPECT_FALSE(
+      founded(4).is_settled_by(Assents{{copy_of(1)}, {copy_of(2)}, {peer(3)}, {.voter = peer(4), .is_saved = false}}));
+  EXPECT_TRUE(
+      founded(4).is_settled_by(Assents{{peer(1)}, {peer(2)}, {.voter = copy_of(3), .heir_of = Incarnation{3}}}));
+  EXPECT_TRUE(is_quorum(founded(4), {copy_of(1), copy_of(2), copy_of(3), copy_of(4)}));
+}
+
 TEST(Quorum, StrangersAtOldAddressesCannotMakeOne) {
   EXPECT_FALSE(is_quorum(founded(7), {restarted(1), restarted(2), restarted(3), wiped(4), wiped(5), wiped(6)}));
   EXPECT_FALSE(is_quorum(founded(3), {restarted(1), wiped(2), wiped(3)}));
