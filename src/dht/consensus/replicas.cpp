@@ -313,7 +313,7 @@ void Replicas::drop_unneeded_data(Replica& replica) {
 }
 
 void Replicas::give_up_copy(Replica& replica) {
-  if (replica.config().lists(context_.self) || must_keep_lone_copy(context_, replica.config())) {
+  if (replica.config().lists(context_.self) || must_keep_lone_copy(context_, replica)) {
     set_leftover(replica, false);
     return;
   }
