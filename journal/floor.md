@@ -53,6 +53,20 @@ A tester, a model, followed that advice on real peers, and it failed in two ways
 - With 3, 1 and 1 peers, the advice came while the two dead peers still had votes. The restart left two votes of five, and writes had not returned 70 s later.
   The advice now waits until the ranges can outlast a restart, which they can once the dead have lost their votes.
 
+## Counting the whole network
+
+"With more machines, no machine has a quorum alone" was wrong: laptops count as machines, but get at most three votes. So [ranges among many laptops had no floor](bugs/no-floor-among-many-laptops.md).
+
+| option | why it lost |
+| --- | --- |
+| A range takes the union of the lists that its members have in other ranges | Two servers on opposite sides of the ring may share no range. And a floor that was lifted would return from another range's old list. |
+| Recruit until three machines that stay up have seats | It makes two small servers vote in every range, only to be counted. |
+| Count the directory's machines that stay up | A machine that reboots is listed under two labels for a while. |
+| Call every machine, with no gossip | Each first holder would call each laptop, and keep calling the listed ones to hear that they have slept. |
+| **Gossip who is part-time, and call one peer of up to seven other machines** | Chosen. Nobody is called while the lists agree with the directory. |
+
+The options that lost were only reasoned about. The same call [ends `--allow-one-machine`](bugs/floor-stays-lifted.md).
+
 ## Recoveries and upgrades
 
 At first every rebuilt range began without a floor. So a power cut that ended one machine of three also ended the floor, through its `recover`, and the large machine then saved writes alone when it was cut off.
@@ -65,7 +79,8 @@ At first a network that was [upgraded while one of its three machines was off](b
 - With 5, 1 and 1 peers, losing both small machines stops publishes and removals until one returns. Searches go on.
 - If the peer that left first returns first, its copy is filled on top with postings that were removed in between. No search returns them, and those that meet them delete them.
   Waiting for the other peer would be cleaner, but that may be dead.
-- A network without a floor erases a stale copy before its fill while only two machines are up. Keeping it would bring back dead postings each morning, and can keep a full peer from ever serving again.
+- A network without a floor at first erased a stale copy before its fill while only two machines were up. Keeping it brings back dead postings, and can keep a full peer from ever serving again.
+  But [erasing it lost images](bugs/second-machine-erases-its-copy-before-the-fill.md), so only a peer that is short of room still does.
 
 ## What went wrong on the way
 

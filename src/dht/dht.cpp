@@ -184,6 +184,7 @@ struct Dht::Parts {
     while (true) {
       absences.tick();
       context.self.is_part_time = is_part_time();
+      context.directory.declare_part_time(context.self.is_part_time);
       replicas.tick();
       loads.tick();
       context.neighbours.tick(context.now(), context.rpc.is_congested());

@@ -27,7 +27,7 @@ def test_machines_that_are_20_ms_away_get_copies(site):
 
 @takes_minutes(2)
 def test_a_healthy_network_survives_its_largest_machine_after_the_others_were_off(site):
-    peers = site.found(["big"] * 5 + ["left", "right"], "--allow-one-machine")
+    peers = found(site.new_peers(["big"] * 5 + ["left"]) + site.new_peers(["right"], "--part-time"))
     big, small = peers[:5], peers[5:]
     time.sleep(5)
     kill(small)

@@ -66,6 +66,7 @@ class Directory {
   void declare(const Condition& condition) { peers_.declare(condition); }
   void declare_unreachable(bool is_unreachable) { peers_.declare_unreachable(is_unreachable); }
   void declare_mending(bool is_mending) { peers_.declare_mending(is_mending); }
+  void declare_part_time(bool is_part_time) { peers_.declare_part_time(is_part_time); }
   void declare_owing_records(bool owes) { peers_.declare_owing_records(owes); }
   // See PeerTable::stop_disputing.
   void stop_disputing() { peers_.stop_disputing(); }

@@ -27,6 +27,13 @@ enum Flag : uint8_t {
   kOwesRecords = 128
 };
 
+// In the first byte of the tail.
+constexpr char kPartTime = 1;
+
+boost::intrusive_ptr<const FactTail> own_tail(bool is_part_time) {
+  return is_part_time ? new FactTail({&kPartTime, 1}) : nullptr;
+}
+
 uint8_t flags_of(const PeerRow& row) {
   const Condition& is = row.condition;
   return (row.gone() ? kGone : 0) | (is.slow ? kSlow : 0) | (is.full ? kFull : 0) | (is.stalled ? kStalled : 0) |
@@ -70,6 +77,8 @@ std::optional<PeerRow> PeerRow::parse(std::string_view fact, uint32_t age_second
   return row;
 }
 
+bool PeerRow::is_part_time() const { return tail && (tail->bytes.front() & kPartTime) != 0; }
+
 std::string PeerRow::fact() const {
   std::string out;
   out.reserve(sizeof(PeerRow));
@@ -90,7 +99,7 @@ PeerTable::PeerTable(Runtime& runtime, Gossip& gossip, const PeerInfo& self, Lev
       started_(runtime.clock.now()) {
   gossip.add_topic(TopicId::peers, *this);
   if (!client_only) {
-    store({.info = self, .stamp = 1, .level = level});
+    store({.info = self, .stamp = 1, .level = level, .tail = own_tail(self.is_part_time)});
   }
   on_change_ = std::move(on_change);
 }
@@ -146,7 +155,7 @@ void PeerTable::store(const PeerRow& row) {
   if (const PeerRow* old = find(row.info.id); old != nullptr && old->alive()) {
     --alive_at_level_[old->level];
     gossip_.removed(TopicId::peers, place_of(*old), old->fact());
-    count_out(old->info);
+    count_out(*old);
     owing_records_.erase(row.info.id);
     if (row.gone() && !row.condition.leaving) {
       losses_.add(row.info.id);
@@ -157,7 +166,7 @@ void PeerTable::store(const PeerRow& row) {
   } else if (row.alive()) {
     ++alive_at_level_[row.level];
     gossip_.added(TopicId::peers, place_of(row), row.fact());
-    count_in(row.info);
+    count_in(row);
     if (row.condition.owes_records) {
       owing_records_.insert(row.info.id);
     }
@@ -184,13 +193,17 @@ size_t PeerTable::count_from(Level level) const {
                          [](size_t sum, const auto& entry) { return sum + entry.second; });
 }
 
-void PeerTable::count_in(const PeerInfo& peer) {
+void PeerTable::count_in(const PeerRow& row) {
+  const PeerInfo& peer = row.info;
   ++alive_;
   alive_by_address_.add(peer.address.packed(), peer.id);
   alive_by_machine_.add(peer.machine, peer.id);
   ++alive_in_region_[peer.region];
   const Mates::value_type rank{peer.address, peer.id};
   Machine& machine = machines_[peer.machine];
+  if (!row.is_part_time() && machine.steady++ == 0) {
+    ++steady_machines_;
+  }
   if (machine.alive++ == 0 || (machine.first && rank < *machine.first)) {
     machine.first = rank;
   }
@@ -199,7 +212,8 @@ void PeerTable::count_in(const PeerInfo& peer) {
   }
 }
 
-void PeerTable::count_out(const PeerInfo& peer) {
+void PeerTable::count_out(const PeerRow& row) {
+  const PeerInfo& peer = row.info;
   --alive_;
   alive_by_address_.remove(peer.address.packed(), peer.id);
   alive_by_machine_.remove(peer.machine, peer.id);
@@ -208,6 +222,9 @@ void PeerTable::count_out(const PeerInfo& peer) {
   }
   const Mates::value_type rank{peer.address, peer.id};
   Machine& machine = machines_.at(peer.machine);
+  if (!row.is_part_time() && --machine.steady == 0) {
+    --steady_machines_;
+  }
   if (--machine.alive == 0) {
     machines_.erase(peer.machine);
   } else if (machine.first == rank) {
@@ -276,7 +293,8 @@ void PeerTable::report_staying() {
     store({.info = self_,
            .stamp = row->stamp + 1,
            .condition = {.unreachable = row->condition.unreachable},
-           .level = level_});
+           .level = level_,
+           .tail = row->tail});
   }
 }
 
@@ -299,6 +317,15 @@ void PeerTable::declare_mending(bool is_mending) {
 
 void PeerTable::declare_owing_records(bool owes) {
   change_own_condition([=](Condition& own) { own.owes_records = owes; });
+}
+
+void PeerTable::declare_part_time(bool is_part_time) {
+  if (!client_only_ && find(self_.id)->is_part_time() != is_part_time) {
+    PeerRow own = *find(self_.id);
+    own.tail = own_tail(is_part_time);
+    ++own.stamp;
+    store(own);
+  }
 }
 
 void PeerTable::change_own_condition(const std::function<void(Condition&)>& change) {
@@ -368,6 +395,20 @@ std::vector<PeerInfo> PeerTable::sample(size_t count) const {
     if (row.alive() && std::ranges::find(peers, row.info) == peers.end()) {
       peers.push_back(row.info);
     }
+  }
+  return peers;
+}
+
+std::vector<PeerInfo> PeerTable::sample_steady_machines(size_t count) const {
+  std::vector<PeerInfo> peers;
+  const auto take = [&](const PeerRow& row) {
+    if (row.alive() && !row.is_part_time() && std::ranges::count(peers, row.info.machine, &PeerInfo::machine) == 0) {
+      peers.push_back(row.info);
+    }
+    return peers.size() < std::min(count, steady_machines_);
+  };
+  if (rows_.ascend({runtime_.random(), 0}, take)) {
+    rows_.ascend({}, take);
   }
   return peers;
 }

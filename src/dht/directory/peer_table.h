@@ -41,7 +41,7 @@ struct Condition {
   bool operator==(const Condition&) const = default;
 };
 
-// The fields that a later release has added to a peer's fact. They are passed on, or digests would never agree.
+// The fields that releases after 0.5.0 add to a peer's fact. Unknown ones are passed on, or digests would never agree.
 struct FactTail : boost::intrusive_ref_counter<FactTail, boost::thread_unsafe_counter> {
   static constexpr size_t kMaxBytes = 512;
 
@@ -70,6 +70,8 @@ struct PeerRow {
   bool gone() const { return gone_at != 0; }
   // By its own word. Hearsay may come from a configuration that lay on a disk for months, so it only gives an address.
   bool alive() const { return stamp != 0 && !gone(); }
+  // See PeerInfo::is_part_time. A peer of 0.5.0 never says so here.
+  bool is_part_time() const;
   // See Directory::is_out.
   bool is_out() const { return (gone() && !condition.leaving) || condition.slow; }
   RingOrder order() const { return {static_cast<uint64_t>(info.id), 0}; }
@@ -105,6 +107,7 @@ class PeerTable : public Topic {
   void declare_unreachable(bool is_unreachable);
   void declare_mending(bool is_mending);
   void declare_owing_records(bool owes);
+  void declare_part_time(bool is_part_time);
   void forget_long_gone();
   // For a client whose news nobody believes. Of two runs of a peer, it then takes the one that it hears of last.
   void stop_disputing() { disputes_ = false; }
@@ -130,6 +133,9 @@ class PeerTable : public Topic {
   std::vector<PeerInfo> sample(size_t count) const;
   const std::set<PeerId>& owing_records() const { return owing_records_; }
   size_t machine_count() const { return machines_.size(); }
+  // Those with a peer that is not part-time, and one such peer for each of up to `count` of them.
+  size_t steady_machine_count() const { return steady_machines_; }
+  std::vector<PeerInfo> sample_steady_machines(size_t count) const;
   size_t region_count() const { return alive_in_region_.size(); }
   size_t count_in_region(uint32_t region) const {
     return alive_in_region_.contains(region) ? alive_in_region_.at(region) : 0;
@@ -152,12 +158,13 @@ class PeerTable : public Topic {
   };
   struct Machine {
     uint32_t alive = 0;
+    uint32_t steady = 0;
     // Nothing if it has gone, until somebody asks for the next.
     std::optional<Mates::value_type> first;
   };
 
-  void count_in(const PeerInfo& peer);
-  void count_out(const PeerInfo& peer);
+  void count_in(const PeerRow& row);
+  void count_out(const PeerRow& row);
   uint32_t age_seconds() const;
   void consider(PeerRow claim);
   // A few at a time. `cutoff` is like PeerRow::gone_at.
@@ -185,6 +192,7 @@ class PeerTable : public Topic {
   std::map<Level, size_t> alive_at_level_;
   RecentLosses losses_{runtime_.clock};
   boost::unordered_flat_map<uint32_t, Machine> machines_;
+  size_t steady_machines_ = 0;
   boost::unordered_flat_map<uint32_t, uint32_t> alive_in_region_;
   Mates mates_;
   std::set<PeerId> owing_records_;

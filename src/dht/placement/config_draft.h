@@ -62,7 +62,8 @@ class ConfigDraft {
   // A suspended member's place is no longer kept for it.
   void give_up_on(size_t member) { slots_[member].awaited = false; }
   void note_present(size_t member) { slots_[member].absence.reset(); }
-  // Takes what the member's reply says of the floor. See Config::needs_two_machines.
+  // These take what is known of the floor, and then what each member says. See Config::needs_two_machines.
+  void start_from(FloorEvidence floor) { floor_ = std::move(floor); }
   void hear_of_floor(size_t member, const wire::SurveyReply& reply);
   // The member has not answered just now, so the next epoch must have a quorum without it.
   void note_silent(size_t member) { slots_[member].answers = false; }

@@ -28,7 +28,17 @@ bool surely_has_had_two_machines(const std::vector<PeerInfo>& present, const std
   return machines.size() > 1;
 }
 
+std::vector<PeerInfo> one_for_each_steady_machine(std::vector<PeerInfo> runs) {
+  std::set<uint32_t> machines;
+  std::erase_if(runs, [&](const PeerInfo& run) { return run.is_part_time || !machines.insert(run.machine).second; });
+  return runs;
+}
+
 }  // namespace
+
+bool earn_a_floor(const std::vector<PeerInfo>& together) {
+  return one_for_each_steady_machine(together).size() >= kMachinesToSpareOne;
+}
 
 void FloorEvidence::hear(const wire::SurveyReply& reply) {
   allows_one_machine_ |= reply.allows_one_machine();
@@ -72,25 +82,51 @@ std::vector<PeerInfo> FloorEvidence::absentees(const Config& current, const std:
   return absent;
 }
 
-// As a rule only those count that answer together, because a machine may come back from a reboot under another label.
-// And only a peer's own word takes it off the list, because silence may be a partition.
 std::vector<PeerId> FloorEvidence::steady_peers(const Config& current, const std::vector<PeerInfo>& present) const {
   std::vector<PeerInfo> counted = present;
   if (current.predates_floor) {
     std::ranges::copy(absentees(current, present), std::back_inserter(counted));
   }
-  std::vector<PeerId> known = current.steady_peers;
-  std::vector<PeerId> found;
-  std::set<uint32_t> machines;
-  for (const PeerInfo& peer : counted) {
-    if (peer.is_part_time) {
-      std::erase(known, peer.id);
-    } else if (machines.size() < kVoters && machines.insert(peer.machine).second) {
-      found.push_back(peer.id);
+  return allows_one_machine_ ? std::vector<PeerId>() : updated(current.steady_peers, counted);
+}
+
+// As a rule only those count that answer together, because a machine may come back from a reboot under another label.
+// And only a peer's own word takes its machine off the list, because silence may be a partition.
+std::vector<PeerId> FloorEvidence::updated(std::vector<PeerId> known, const std::vector<PeerInfo>& present) const {
+  const auto says_part_time = [&](PeerId id) {
+    const auto run = std::ranges::find(present, id, &PeerInfo::id);
+    const PeerRow* row = row_of(id);
+    return run != present.end() ? run->is_part_time : row != nullptr && row->alive() && row->is_part_time();
+  };
+  add_machines(census_, known);
+  std::erase_if(known, says_part_time);
+  add_machines(present, known);
+  return known.size() < kMachinesToSpareOne ? std::vector<PeerId>() : known;
+}
+
+void FloorEvidence::add_machines(const std::vector<PeerInfo>& together, std::vector<PeerId>& known) const {
+  if (!earn_a_floor(together)) {
+    return;
+  }
+  for (const PeerInfo& run : one_for_each_steady_machine(together)) {
+    // A listed peer keeps its place while it runs, so that the list seldom changes.
+    std::optional<PeerId> kept;
+    std::erase_if(known, [&](PeerId id) {
+      const auto answer = std::ranges::find(together, id, &PeerInfo::id);
+      const bool has_answered = answer != together.end();
+      const PeerRow* row = row_of(id);
+      if (has_answered ? answer->machine != run.machine : row == nullptr || row->info.machine != run.machine) {
+        return false;
+      }
+      if (!kept && (has_answered || row->alive())) {
+        kept = id;
+      }
+      return kept != id;
+    });
+    if (!kept && known.size() < kMostSteadyPeers) {
+      known.push_back(run.id);
     }
   }
-  const std::vector<PeerId>& most = found.size() > known.size() ? found : known;
-  return most.size() < kMachinesToSpareOne || allows_one_machine_ ? std::vector<PeerId>() : most;
 }
 
 }  // namespace mosaic::dht

@@ -61,7 +61,8 @@ Situation Reconfigurer::situation(const Replica& replica, const Evidence& eviden
                  .peers = peers.rows().size(),
                  .has_mass_outage = peers.has_mass_outage(),
                  .is_leaving = context_.leaving,
-                 .network_seconds = context_.network_clock.seconds()};
+                 .network_seconds = context_.network_clock.seconds(),
+                 .floor = census_.evidence()};
   seen.is_filled_by_range = loads_.own().full() && loads_.of(replica).bytes > loads_.own().bytes() / 2 &&
                             replica.config().range.depth < natural_depth(peers.count()) + kExtraDepthWhenFull;
   if (context_.syncs_fail_since) {
@@ -72,6 +73,7 @@ Situation Reconfigurer::situation(const Replica& replica, const Evidence& eviden
 }
 
 void Reconfigurer::review() {
+  census_.tick();
   const Evidence evidence = context_.evidence();
   const Time now = context_.now();
   std::erase_if(efforts_, [this](const auto& entry) {

@@ -6,6 +6,7 @@
 
 #include "dht/consensus/proposer.h"
 #include "dht/liveness/probes.h"
+#include "dht/placement/census.h"
 #include "dht/placement/loads.h"
 #include "dht/placement/plan.h"
 
@@ -62,6 +63,7 @@ class Reconfigurer {
   Loads& loads_;
   Surveyor& surveyor_;
   Proposer proposer_;
+  Census census_{context_, replicas_, loads_, surveyor_};
   std::map<EpochOfRange, Efforts> efforts_;
   size_t peers_at_last_review_ = 0;
   Time review_at_{};

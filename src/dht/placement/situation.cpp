@@ -8,7 +8,7 @@
 namespace mosaic::dht {
 namespace {
 
-constexpr Duration kDeadVoterPause = 4s;
+constexpr Duration kPauseWhenOverdue = 4s;
 
 // From `least` times the span to half of the span more, and always the same for one value.
 Duration scatter(Duration span, double least, uint64_t value) {
@@ -77,8 +77,9 @@ Time Situation::due_as_first_holder(const Tries& tries) const {
   if ((next.is_confined() && network.machines > 1) || std::ranges::any_of(places(config().members.size()), returns)) {
     return Time::min();
   }
-  if (std::ranges::any_of(places(config().members.size()), is_overdue)) {
-    return std::min(tries.next_routine, tries.rest_until + kDeadVoterPause);
+  const bool floor_changes = floor.updated(config().steady_peers, {}) != config().steady_peers;
+  if (floor_changes || std::ranges::any_of(places(config().members.size()), is_overdue)) {
+    return std::min(tries.next_routine, tries.rest_until + kPauseWhenOverdue);
   }
   // Half of the machines may be missing or late, and then no survey would find better places for the votes.
   const bool can_wait = is_in_trouble() && config().voter_count() == kVoters && next.staying_holders() >= kMinCopies &&
@@ -126,6 +127,7 @@ bool Situation::may_return(size_t member) const {
 
 ConfigDraft Situation::draft() const {
   ConfigDraft next(config(), network, peers);
+  next.start_from(floor);
   for (const size_t member : places(replica.leads() ? config().members.size() : 0)) {
     const Time out_since = replica.known_since(member);
     const Time caught_up_at = std::clamp(verdict.members[member].kept_up_at, out_since, out_since + kLatestReprieve);

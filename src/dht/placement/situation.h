@@ -33,6 +33,8 @@ struct Situation {
   int64_t network_seconds = 0;
   // This peer is full, and most of that is this range, which is wide enough to split for it.
   bool is_filled_by_range = false;
+  // From outside the range.
+  FloorEvidence floor{};
 
   const Config& config() const { return replica.config(); }
 

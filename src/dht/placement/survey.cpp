@@ -67,7 +67,7 @@ wire::SurveyReply Surveyor::answer(const Config& config) {
   *reply.mutable_peer() = to_wire(context_.self);
   reply.set_unsynced_seconds(context_.unsynced_for() / 1s);
   reply.set_leaving(context_.leaving || context_.options.client_only);
-  reply.set_allows_one_machine(context_.options.allow_one_machine);
+  reply.set_allows_one_machine(allows_one_machine_);
   reply.set_network_clock(context_.network_clock.seconds());
   if (config.predates_floor) {
     for (const PeerInfo& peer : context_.directory.remembered_peers()) {
@@ -94,6 +94,12 @@ wire::SurveyReply Surveyor::answer(const Config& config) {
   reply.set_filled(replica->filled());
   reply.set_damaged(replica->damaged());
   return reply;
+}
+
+void Surveyor::stop_allowing_one_machine() {
+  if (std::exchange(allows_one_machine_, false)) {
+    context_.runtime.log.info("three machines that stay up are running, so --allow-one-machine no longer applies");
+  }
 }
 
 Time Surveyor::joins_from(const Replica& replica) const {

@@ -36,6 +36,10 @@ class Surveyor {
   // stop. It is always still to come for a peer that is invited to a recovery.
   Time joins_from(const Replica& replica) const;
 
+  // See Options::allow_one_machine.
+  bool allows_one_machine() const { return allows_one_machine_; }
+  void stop_allowing_one_machine();
+
  private:
   wire::SurveyReply answer(const Config& config);
   // Whether the routes show a later epoch, whose holders have yet to be asked for it. A former member may have lost
@@ -45,6 +49,7 @@ class Surveyor {
 
   Context& context_;
   Replicas& replicas_;
+  bool allows_one_machine_ = context_.options.allow_one_machine;
   // Whether the asking is over.
   std::map<std::pair<Range, Epoch>, bool> sought_;
   TaskScope tasks_;

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "dht/common_wire.h"
+#include "dht/placement/shape.h"
 #include "tests/dht/replication/machines.h"
 
 namespace mosaic::dht::testing {
@@ -150,6 +151,47 @@ TEST_F(Floor, OneRunThatAllowsOneMachineLiftsItUntilThreeAreBack) {
   EXPECT_EQ(writes_saved(network), 0);
 }
 
+TEST_F(Floor, ReturnsWithTheMachinesThoughTheRunThatLiftedItGoesOn) {
+  switch_off(network, "BC");
+  allow_one_machine_at(network.peers[1]);
+  network.settle();
+  b.start();
+  network.world.run_for(30s);
+  switch_off(network, "B");
+  ASSERT_EQ(writes_saved(network), kRanges);
+
+  b.start();
+  c.start();
+  network.world.run_for(15s);
+  switch_off(network, "BC");
+  EXPECT_EQ(writes_saved(network), 0);
+}
+
+TEST_F(Floor, ALaptopDoesNotTakeBackWhatAThirdServerEarnedInItsAbsence) {
+  switch_off(network, "B");
+  network.add_on("D");
+  network.world.run_for(30s);
+  switch_off(network, "D");
+  b.options.is_part_time = [] { return true; };
+  b.start();
+  network.world.run_for(30s);
+  switch_off(network, "BC");
+  EXPECT_EQ(writes_saved(network), 0);
+}
+
+TEST_F(Floor, AMachineCountsOnceThoughAllItsPeersAreReplaced) {
+  for (size_t old = 0; old < 5; ++old) {
+    network.add_on("A");
+    network.world.run_for(10s);
+    network.peers[old].kill();
+    network.world.run_for(60s);
+  }
+  restart_as_part_time(b);
+  network.world.run_for(30s);
+  switch_off(network, "BC");
+  EXPECT_EQ(writes_saved(network), kRanges);
+}
+
 TEST_F(Floor, AMachineThatTurnsOutToBePartTimeTakesBackWhatItSet) {
   bool has_slept = false;
   b.options.is_part_time = [&] { return has_slept; };
@@ -167,9 +209,7 @@ TEST_F(Floor, AMachineThatTurnsOutToBePartTimeTakesBackWhatItSet) {
 TEST_F(Floor, PartTimeMachinesDoNotLiftWhatOthersSet) {
   switch_off(network, "BC");
   for (const std::string& machine : machines("LM")) {
-    TestPeer& laptop = network.add_on(machine);
-    laptop.options.is_part_time = [] { return true; };
-    restart(laptop);
+    restart_as_part_time(network.add_on(machine));
   }
   network.world.run_for(30s);
   EXPECT_EQ(writes_saved(network), kRanges);
@@ -202,6 +242,20 @@ TEST_F(Floor, OneOfTheLastTwoStaysIfTheyLeaveTogether) {
   (b_stays ? c : b).kill();
   EXPECT_EQ(writes_saved(network), kRanges);
   expect_all_stored_outside(network, "A");
+}
+
+TEST(WithoutAFloor, TheOnlyCopyOutsideOneMachineStaysDuringItsFillHoweverOld) {
+  TestNetwork network(machines("AAAAB"));
+  network.put_many(100);
+  network.world.run_for(2s);
+  switch_off(network, "B");
+  network.world.run_for(kDeletionsKeptFor);
+  TestPeer& lone = network.peers.back();
+  lone.start();
+  EXPECT_FALSE(network.world.run_until([&] { return lone.disk.entries.size() < network.saved.size(); }, 90s));
+  for (const Key key : network.saved | std::views::keys) {
+    ASSERT_EQ(std::ranges::count(network.holders(key), &lone), 1);
+  }
 }
 
 bool advises_one_machine(const TestPeer* peer) {
@@ -244,6 +298,42 @@ TEST(SettingTheFloor, AThirdMachineThatJoinsDoesSoUnlessItIsPartTime) {
     switch_off(network, "BC");
     EXPECT_EQ(writes_saved(network), is_part_time ? kRanges : 0);
   }
+}
+
+// The answers of all holders, for each of their ranges, to whether it has a floor.
+std::set<bool> floors_of(TestNetwork& network) {
+  std::set<bool> floors;
+  for (const TestPeer* peer : network.live()) {
+    for (const auto& [name, value] : peer->disk.notes) {
+      if (wire::ReplicaNote note; name.starts_with("seat/") && note.ParseFromString(value) && !note.outdated()) {
+        if (const Config config = from_wire(note.config());
+            includes(config.peers(Role::serving), peer->dht().self().id)) {
+          floors.insert(config.needs_two_machines());
+        }
+      }
+    }
+  }
+  return floors;
+}
+
+TEST(SettingTheFloor, EveryRangeFollowsAThirdMachineThatIsFarAwayAmongLaptops) {
+  TestNetwork network(machines(std::string(60, 'A') + "B"));
+  for (int laptop = 0; laptop < 50; ++laptop) {
+    restart_as_part_time(network.add_on(std::to_string(laptop)));
+  }
+  network.world.run_for(2min);
+  ASSERT_EQ(floors_of(network), std::set{false});
+
+  bool has_slept = false;
+  TestPeer& third = network.add_on("C");
+  third.options.is_part_time = [&] { return has_slept; };
+  restart(third);
+  network.world.run_for(15s);
+  EXPECT_EQ(floors_of(network), std::set{true});
+
+  has_slept = true;
+  network.world.run_for(15s);
+  EXPECT_EQ(floors_of(network), std::set{false});
 }
 
 TEST(SettingTheFloor, AMachineThatRebootsUnderAnotherLabelIsNoThird) {

@@ -28,6 +28,12 @@ inline void expect_all_stored_outside(TestNetwork& network, std::string_view mac
   }
 }
 
+inline void restart_as_part_time(TestPeer& peer) {
+  peer.options.is_part_time = [] { return true; };
+  peer.kill();
+  peer.start();
+}
+
 inline void allow_one_machine_at(TestPeer& peer) {
   peer.kill();
   peer.options.allow_one_machine = true;

@@ -144,7 +144,7 @@ TEST(Spread, APeerLeavesThoughTheSecondMachineCannotFinishItsCopy) {
 
 TEST(Spread, OneMachineThatMayGoOnAloneSharesItsWritesOnceTheOthersReturn) {
   TestNetwork network(machines("AAAAABC"));
-  allow_one_machine_at(network.peers[1]);
+  restart_as_part_time(network.peers[6]);
   network.settle();
   network.peers[5].kill();
   network.peers[6].kill();
@@ -338,7 +338,8 @@ void expect_copies_back_after_cuts(bool may_go_on_alone) {
   for (const Duration length : {8s, 40s}) {
     TestNetwork network(machines("AAAAAAAABCD"));
     if (may_go_on_alone) {
-      std::ranges::for_each(network.peers, allow_one_machine_at);
+      restart_as_part_time(network.peers[9]);
+      restart_as_part_time(network.peers[10]);
       network.settle();
     }
     for (int relapse = 0; relapse < 2; ++relapse) {

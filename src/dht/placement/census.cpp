@@ -1,0 +1,60 @@
+#include "dht/placement/census.h"
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+
+#include "dht/common_wire.h"
+
+namespace mosaic::dht {
+namespace {
+
+constexpr Duration kAnswersCountFor = 3s;
+
+}  // namespace
+
+void Census::tick() {
+  if (context_.now() < fresh_until_ || calling_.size() > 0 ||
+      context_.directory.peers().steady_machine_count() < kMachinesToSpareOne) {
+    return;
+  }
+  const auto is_behind = [this](const Replica& replica) {
+    return replica.leads() && misses_a_machine(replica.config());
+  };
+  if (surveyor_.allows_one_machine() || std::ranges::any_of(replicas_.all() | std::views::values, is_behind)) {
+    calling_.spawn(call_steady_machines());
+  }
+}
+
+FloorEvidence Census::evidence() const {
+  return {context_.directory.peers(), context_.now() < fresh_until_ ? answered_ : std::vector<PeerInfo>()};
+}
+
+bool Census::misses_a_machine(const Config& config) const {
+  if (config.steady_peers.size() >= kMostSteadyPeers) {
+    return false;
+  }
+  const PeerTable& peers = context_.directory.peers();
+  std::set<uint32_t> listed;
+  for (const PeerId id : config.steady_peers) {
+    if (const PeerRow* row = peers.find(id); row != nullptr && row->alive()) {
+      listed.insert(row->info.machine);
+    }
+  }
+  return listed.size() < peers.steady_machine_count();
+}
+
+Task<> Census::call_steady_machines() {
+  const std::vector<wire::Offer> offers =
+      co_await loads_.ask(context_.directory.peers().sample_steady_machines(kMostSteadyPeers));
+  answered_.clear();
+  for (const wire::Offer& offer : offers) {
+    answered_.push_back(from_wire(offer.peer()));
+  }
+  fresh_until_ = context_.now() + kAnswersCountFor;
+  if (earn_a_floor(answered_)) {
+    surveyor_.stop_allowing_one_machine();
+  }
+}
+
+}  // namespace mosaic::dht
