@@ -464,8 +464,8 @@ TEST(ForcedRecovery, AfterAPowerCutStartsALaterEraThanTheLastOneDid) {
     network.add();
   }
   network.world.run_for(2min);
-  TestPeer& newest = network.add();
   network.holders(kKey).front()->kill();
+  TestPeer& newest = network.add();
   ASSERT_TRUE(network.world.run_until([&] { return !newest.dht().status().ranges.empty(); }, 2min));
   network.world.run(newest.running->store.sync());
   ASSERT_LT(newest.dht().status().ranges.size(), 16);
