@@ -13,4 +13,4 @@ Setting the copy aside until the fill ends would leave no dead postings, but nee
 
 **Limit.** An old copy must not keep a peer too full to be made a holder again. So without a floor, a peer that is no holder still erases a range that is larger than its remaining room, or that has done without it for 15 minutes of one epoch.
 
-**Test.** `WithoutAFloor.TheOnlyCopyOutsideOneMachineStaysDuringItsFillHoweverOld`, which failed without the fix.
+**Test.** `WithoutAFloor.TheOnlyCopyOutsideOneMachineStaysDuringItsFillHoweverOld`, which failed without the fix. `WithoutAFloor.TheOnlyCopyOutsideOneMachineStaysOnAFullPeer` shows the limit, and is expected to fail.

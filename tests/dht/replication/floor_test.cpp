@@ -1,6 +1,8 @@
 // The floor of two machines: what sets it, what it refuses, and what lifts it.
 #include "dht/placement/floor.h"
 
+#include <gtest/gtest-spi.h>
+
 #include <ranges>
 
 #include "dht/common_wire.h"
@@ -244,18 +246,31 @@ TEST_F(Floor, OneOfTheLastTwoStaysIfTheyLeaveTogether) {
   expect_all_stored_outside(network, "A");
 }
 
-TEST(WithoutAFloor, TheOnlyCopyOutsideOneMachineStaysDuringItsFillHoweverOld) {
-  TestNetwork network(machines("AAAAB"));
+// Whether the last peer loses any entry as it returns from an absence that has made its copy stale.
+bool erases_stale_copy(TestNetwork& network, bool is_full) {
   network.put_many(100);
   network.world.run_for(2s);
   switch_off(network, "B");
   network.world.run_for(kDeletionsKeptFor);
   TestPeer& lone = network.peers.back();
   lone.start();
-  EXPECT_FALSE(network.world.run_until([&] { return lone.disk.entries.size() < network.saved.size(); }, 90s));
+  lone.running->store.full = is_full;
+  return network.world.run_until([&] { return lone.disk.entries.size() < network.saved.size(); }, 90s);
+}
+
+TEST(WithoutAFloor, TheOnlyCopyOutsideOneMachineStaysDuringItsFillHoweverOld) {
+  TestNetwork network(machines("AAAAB"));
+  EXPECT_FALSE(erases_stale_copy(network, /*is_full=*/false));
   for (const Key key : network.saved | std::views::keys) {
-    ASSERT_EQ(std::ranges::count(network.holders(key), &lone), 1);
+    ASSERT_EQ(std::ranges::count(network.holders(key), &network.peers.back()), 1);
   }
+}
+
+// An open bug: journal/bugs/second-machine-erases-its-copy-before-the-fill.md
+TEST(WithoutAFloor, TheOnlyCopyOutsideOneMachineStaysOnAFullPeer) {
+  TestNetwork network(machines("AAAAB"));
+  const bool is_erased = erases_stale_copy(network, /*is_full=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_erased), "is_erased");
 }
 
 bool advises_one_machine(const TestPeer* peer) {
