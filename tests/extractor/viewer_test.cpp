@@ -1,10 +1,12 @@
 // A file is indexed as a viewer shows it, or refused with the cause.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <lcms2.h>
 #include <openjpeg.h>
 #include <tiffio.h>
 #include <zlib.h>
 
+#include <cmath>
 #include <cstdio>
 // This needs the one above.
 #include <jpeglib.h>
@@ -141,7 +143,7 @@ std::string jpeg_2000_of(const VImage& picture, uint32_t bits, uint32_t offset, 
     image->x1 = offset + width;
     image->y1 = offset + height;
     for (int band = 0; band < picture.bands(); ++band) {
-      const VImage values = (picture[band] * (1 << (bits - 8))) - (is_signed ? 1 << (bits - 1) : 0);
+      const VImage values = (picture[band] * std::exp2(bits - 8.0)) - (is_signed ? 1 << (bits - 1) : 0);
       const std::string bytes = pixels_of(values.cast(VIPS_FORMAT_INT));
       std::memcpy(image->comps[band].data, bytes.data(), bytes.size());
     }
@@ -804,6 +806,21 @@ TEST_F(Viewer, Jpeg2000OfAnyDepthAndOffsetIsRead) {
   expect_shows(jpeg_2000_of(painting_.bandjoin(left_half_), 8, 0), painting_.bandjoin(left_half_));
   const VImage odd = painting_.crop(0, 0, 599, 449);
   expect_shows(saved_as(odd, ".jp2[subsample-mode=on,Q=60]"), odd);
+}
+
+// An open bug: journal/bugs/bitonal-jpeg-2000-loses-its-lines.md
+TEST_F(Viewer, Jpeg2000OfOneBitKeepsItsTones) {
+  const VImage large = grey_.resize(8);
+  const VImage place = VImage::xyz(large.width(), large.height());
+  const VImage dithered = large > ((place[0] * 97) + (place[1] * 57)).cast(VIPS_FORMAT_INT) % 256;
+  const vision::Features wanted = features(saved_as(dithered, ".png"));
+  const auto inliers_with = [&](uint32_t bits) {
+    return compare_features(features(jpeg_2000_of(dithered, bits, 0)), wanted).inliers;
+  };
+  const auto of_eight_bits = inliers_with(8);
+  const auto of_one_bit = inliers_with(1);
+  EXPECT_GT(of_eight_bits, 150);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(of_one_bit, 150), "of_one_bit");
 }
 
 TEST_F(Viewer, Jpeg2000WithAPaletteIsRead) {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "dht/config.h"
 #include "tests/members/community.h"
 
@@ -128,6 +130,24 @@ TEST_F(Expulsions, TwoSidesOfAPartitionEndWithAKeyThatNeitherSideHad) {
   EXPECT_FALSE(leaked.contains(peers[0].papers->key()->secret()));
   expect_shut_out(peers[10]);
   expect_shut_out(peers[11]);
+}
+
+// An open bug: journal/bugs/two-expulsions-leave-two-holders.md
+TEST_F(Expulsions, TwoAtOnceLeaveThreeHolders) {
+  world.fabric().set_all_links({.delay = 50ms});
+  found(4);
+  const std::array orders{draft(peers[0], only(peers[2])), draft(peers[1], only(peers[3]))};
+  TaskScope giving;
+  for (size_t side = 0; side < orders.size(); ++side) {
+    giving.spawn([](Peer* at, const Order* order) -> Task<> {
+      const auto failure = co_await at->duties->submit(*order, at->host.clock().now() + 1min);
+      EXPECT_FALSE(failure);
+    }(&peers[side], &orders.at(side)));
+  }
+  world.run_for(1min);
+  const auto staying = std::ranges::count_if(peers, [](const Peer& peer) { return !peer.fate; });
+  EXPECT_GE(staying, 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(staying, 3), "staying");
 }
 
 TEST_F(Expulsions, OfTwoKeysThatEachLetSomeoneInNeitherIsKept) {

@@ -120,6 +120,22 @@ def test_a_restore_undoes_no_removal_by_id_of_a_lost_listing_whatever_the_calend
     assert not any(each(first.has, saved.values()))
 
 
+@open_bug("listings-past-the-room-count-as-anothers")
+def test_listings_that_are_brought_back_past_the_room_are_all_shown_as_ones_own(site):
+    peer, *_ = site.found(3)
+
+    def fill_the_room(prefix):
+        texts = {"title": "t" * 2000, "url": "u" * 2000, "rights": "r" * 1000}
+        return [peer.save(descriptors(1), name=f"{prefix}{number}", **texts) for number in range(15)]
+
+    image_id, *_ = fill_the_room("old")
+    peer.must("backup", "my.backup", "--mine")
+    peer.erase(image_id)
+    fill_the_room("new")
+    peer.must("restore", "my.backup", "--bring-back")
+    assert len(sure(lambda: peer.get(image_id, "/mine"))["listings"]) == len(peer.catalogue())
+
+
 @pytest.mark.parametrize("which", [[], ["--mine"]])
 def test_a_sync_goes_on_in_a_new_network_as_in_the_old(site, which):
     old, *_ = peers = site.found(3)

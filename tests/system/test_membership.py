@@ -1,5 +1,6 @@
 """Founding, joining, moving and leaving."""
 
+import base64
 import http.client
 import json
 import time
@@ -12,8 +13,8 @@ from local_network import wait_for
 
 from .faults import on_own_lines, shell
 from .images import descriptors
-from .marks import needs_many_cores, needs_prompt_cores, takes_minutes
-from .peers import begin_founding, command, found, kill, ranges, running, settle, stop, succeeded
+from .marks import needs_many_cores, needs_prompt_cores, open_bug, require, takes_minutes
+from .peers import begin_founding, command, found, kill, ranges, running, settle, stop, succeeded, sure
 from .pictures import encoded, picture
 from .timing import each, meanwhile, until
 
@@ -67,6 +68,26 @@ def test_a_peer_that_stopped_long_ago_does_not_count_at_the_founding(site):
     second.start()
     third.start()
     assert until(lambda: founder.publish(descriptors(1), deadline_ms=2000).status == 200, 60)
+
+
+@open_bug("repeated-init-splits-the-stewards")
+def test_a_repeated_init_leaves_one_steward_after_the_key_was_put_away(site):
+    founder, early, late = peers = site.new_peers(3)
+    init = ("init", "--data", founder.data, "--listen", founder.address)
+    founder.invite = early.invite = late.invite = succeeded(command(*init)).stdout.strip()
+    (Path.home() / ".config/mosaic/steward.key").rename("safe.key")
+    founder.start()
+    early.start()
+    first_order = base64.b64decode(json.loads((founder.data / "membership.json").read_text())["first_order"])
+    orders = early.data / "orders"
+    require(until(lambda: orders.exists() and first_order in orders.read_bytes(), 60), "the order at the early peer")
+    founder.stop()
+    succeeded(command(*init))
+    founder.start()
+    late.start()
+    settle(peers)
+    stewards = each(lambda peer: sure(lambda: peer.call("GET", "/v1/members"))["stewards"], peers)
+    assert stewards[0] == stewards[1] == stewards[2]
 
 
 def test_a_stopped_peer_starts_after_its_machine_got_another_address(site):

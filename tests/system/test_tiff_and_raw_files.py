@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 from PIL import Image
 
+from .marks import open_bug, require
 from .peers import patiently
 from .pictures import detailed, encoded, picture, rescan, save
 
@@ -20,7 +21,7 @@ PREVIEW = encoded(picture(1))
 PIXELS = bytes(range(256)) * 48
 
 
-def raw_file(make, *, has_jpeg_directory):
+def raw_file(make, *, has_jpeg_directory, mask=None):
     """Laid out as Nikon's NEF and Sony's ARW are: the directory of the JPEG preview states no width or height."""
     preview = PREVIEW if has_jpeg_directory else bytes(len(PREVIEW))
     file = bytearray(b"II*\0\0\0\0\0" + PIXELS + preview + b"\0" * (len(PREVIEW) % 2))
@@ -42,7 +43,12 @@ def raw_file(make, *, has_jpeg_directory):
     if not has_jpeg_directory:
         first = directory({**small, 330: sensor})
     elif make == "nikon":
-        first = directory({**small, 330: (2, add(struct.pack("<II", directory(jpeg), sensor)))})
+        below = [directory(jpeg), sensor]
+        if mask:
+            data = encoded(mask)
+            strip = {256: mask.width, 257: mask.height, 273: add(data), 278: mask.height, 279: len(data)}
+            below.append(directory({**pixels, **strip, 254: 0x10004, 259: 34892, 262: 52527}))
+        first = directory({**small, 330: (len(below), add(struct.pack(f"<{len(below)}I", *below)))})
     else:
         first = directory({**jpeg, 330: sensor})
     file[4:8] = struct.pack("<I", first)
@@ -53,6 +59,13 @@ def raw_file(make, *, has_jpeg_directory):
 def test_a_raw_file_is_read_by_its_preview(site, make):
     peer, *_ = site.found(3)
     assert peer.save(raw_file(make, has_jpeg_directory=True), name="raw") == peer.save(PREVIEW, name="preview")
+
+
+@open_bug("raw-file-is-indexed-by-its-mask")
+def test_a_larger_semantic_mask_is_not_taken_for_the_preview(site):
+    peer, *_ = site.found(3)
+    file = raw_file("nikon", has_jpeg_directory=True, mask=picture(2).convert("L").resize((2016, 1512)))
+    assert peer.save(file, name="raw") == peer.save(PREVIEW, name="preview")
 
 
 def test_one_without_a_jpeg_preview_is_named_as_a_raw_file(site):
@@ -272,3 +285,20 @@ def test_a_thumbnail_and_metadata_are_no_damage(site):
     peer = site.found(3)[0]
     Path("scan.tif").write_bytes(tiff_with("metadata", tiff_with("exiv2")))
     assert peer.run("publish", "scan.tif").returncode == 0
+
+
+@open_bug("cut-off-document-is-accepted-over-http")
+def test_a_document_that_is_cut_off_in_its_second_page_is_refused_over_http(site):
+    peer = site.found(3)[0]
+    whole = save("letter.tif", detailed(1), detailed(2)).read_bytes()
+    answer = patiently(lambda: peer.publish(whole[: len(whole) * 6 // 10]))
+    require(answer.status in (200, 400), answer)
+    assert answer.status == 400
+
+
+@open_bug("pages-that-halve-pass-for-a-pyramid")
+def test_different_pages_that_halve_in_size_are_all_published(site):
+    peer = site.found(3)[0]
+    save("album.tif", *(detailed(page, (300, 220)).resize((2400 >> page, 1760 >> page)) for page in range(4)))
+    peer.must("publish", "album.tif")
+    assert len(peer.catalogue()) == 4

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "dht/common_wire.h"
 #include "dht/directory/directory.h"
 #include "search/forks/forks.pb.h"
@@ -351,10 +353,14 @@ class LostRecord : public testing::Test {
     backup = network.back_up();
   }
 
-  void lose_and_restore() {
+  void lose() {
     network.kill(doomed);
     network.recover_without(doomed);
     network.world.run_for(2min);
+  }
+
+  void lose_and_restore() {
+    lose();
     ASSERT_EQ(network.texts(number), Texts());
     network.restore(backup);
   }
@@ -370,9 +376,7 @@ class LostRecord : public testing::Test {
 class LostRecordAndSlowCalendar : public LostRecord {
  protected:
   LostRecordAndSlowCalendar() {
-    network.kill(doomed);
-    network.recover_without(doomed);
-    network.world.run_for(2min);
+    lose();
     network.world.host(kOurs).clock().set_calendar_error(-24h);
   }
 };
@@ -393,6 +397,51 @@ TEST_F(LostRecordAndSlowCalendar, ARestoreUndoesNoReplacement) {
   ASSERT_TRUE(network.replace(kOurs, picture(number + 1), {.name = name}));
   network.restore(backup);
   EXPECT_EQ(network.texts(number), Texts());
+}
+
+// An open bug: journal/bugs/lost-record-forgets-its-removal.md
+TEST_F(LostRecord, ACarefulPublishUndoesNoRemovalThatTheCatalogueHas) {
+  network.end(number);
+  lose();
+  ASSERT_TRUE(network.counts_as_removed(name));
+  network.publish(kOurs, picture(number), {.name = name, .unless_removed = true});
+  const bool is_back = !network.texts(number).empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_back), "is_back");
+}
+
+// An open bug: journal/bugs/lost-record-forgets-its-removal.md
+TEST_F(LostRecord, ARestoreUndoesNoRemovalThatTheCatalogueHasUnderALaterName) {
+  const auto holders_of_entry = [&](const std::string& of) {
+    const auto slot = layout::Slot::of(network.node(kOurs).publisher().id(), of);
+    return network.holders(layout::catalogue_key(id_of(picture(number)), slot));
+  };
+  // This time the entry of the first name is lost with the record.
+  doomed = holders_of_entry(name);
+  while (network.holders(id_of(picture(number)).key) != doomed) {
+    ++number;
+  }
+  std::string later = "b";
+  while (holders_of_entry(later) == doomed) {
+    later += "b";
+  }
+  network.add(number, {.name = name});
+  backup = network.back_up();
+  network.add(number, {.name = later});
+  network.end(number, name);
+  network.end(number);
+  lose_and_restore();
+  ASSERT_TRUE(network.counts_as_removed(later));
+  const bool is_back = !network.texts(number).empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_back), "is_back");
+}
+
+// An open bug: journal/bugs/removed-lost-listing-stays-listed.md
+TEST_F(LostRecord, ARemovalByIdEndsItsCatalogueEntry) {
+  lose();
+  network.end(number);
+  network.world.run_for(RecordNetwork::kTidyTime);
+  const bool is_listed = !network.catalogue().empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_listed), "is_listed");
 }
 
 TEST_F(LostRecord, MakesABackupFail) {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "tests/search/archive/backed_up_network.h"
 
 namespace mosaic::search {
@@ -43,6 +45,26 @@ TEST_F(Forks, TheLaterEditStands) {
   }
   then(other).edit(1, {.name = "a", .title = "last"});
   expect_after_merging({"a=last"}, "thumbnail");
+}
+
+// An open bug: journal/bugs/merge-takes-all-texts-from-one-side.md
+TEST_F(Forks, EditsOfDifferentTextsBothStand) {
+  then(one).edit(1, {.name = "a", .title = "new"});
+  then(other).edit(1, {.name = "a", .rights = "CC0"});
+  one.restore(other.back_up());
+  const Label merged = one.read(id_of(picture(1))).listings.at(0).label;
+  EXPECT_EQ(merged.rights, "CC0");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(merged.title, "new"), "old");
+}
+
+// An open bug: journal/bugs/merge-takes-all-texts-from-one-side.md
+TEST_F(Forks, APublishWithoutTextsErasesNothingThatOnlyTheOtherSideHas) {
+  then(one).add(2, {.name = "b", .title = "kept", .withdraws_thumbnail = true});
+  then(other).add(2, {.name = "b", .unless_removed = true});
+  other.restore(one.back_up());
+  const Label merged = other.read(id_of(picture(2))).listings.at(0).label;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(merged.title, "kept"), "title");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(merged.thumbnail_withdrawn), "thumbnail_withdrawn");
 }
 
 TEST_F(Forks, AnEditUndoesNoRemovalById) {
