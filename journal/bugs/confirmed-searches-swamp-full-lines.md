@@ -22,11 +22,12 @@ Each change draws the run anew, so one seed says nothing. These are `mosaic-stre
 | A and **B.** a voter's answer also serves all earlier rounds | 11 of 16 | 71 |
 | A, B, and rounds gather for up to 40 ms | 3 of 12 | 59 |
 | A, B and **C.** for 30 s no surge beyond two | 16 of 16 | 85 |
-| **the same, but a few searches that nobody joins at the door get in after their wait** | **10 of 10** | **98** |
+| the same, but a few searches that nobody joins at the door get in after their wait | 10 of 10 | 98 |
+| **the same, but all get in unless their number is still growing** | **10 of 10** | **96** |
 
-C alone refused an ordinary search 9 to 19 s after the flood, in 3 of 24 runs of the two rows of overload. With the last rule, service was back within 2 s in all 18.
+C alone refused an ordinary search 9 to 19 s after the flood, in 3 of 24 runs of the two rows of overload. The next form [refused harmless bursts](wary-door-refuses-a-burst.md). With the last, service was back within 2.7 s in all 16.
 C was not tried without B.
 
-**Cost.** For 30 s after a peer was swamped, a burst there runs two searches at once, and what finds no room in 0.2 s is `busy`. The first flood after a long calm costs as much as before.
+**Cost.** For 30 s after a peer was swamped, a burst there runs two searches at once, and the rest wait up to 0.2 s. The first flood after a long calm costs as much as before.
 
-**Tests.** The row, unchanged. `AdmissionTest.SlowSearchesHoldTheNextSurgeBack…` and `ConfirmationRules.AVotersAnswerServesEarlierQuestionsButNoLaterOne`, with the mutation `vouching-serves-later-rounds`.
+**Tests.** The row, unchanged. `AdmissionTest.SlowSearchesBesideRefusedOnes…` and `ConfirmationRules.AVotersAnswerServesEarlierQuestionsButNoLaterOne`, with the mutation `vouching-serves-later-rounds`.

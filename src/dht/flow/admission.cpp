@@ -29,6 +29,7 @@ constexpr Duration kSwampedFor = 3s;
 // Floods come back, and even those few fill the lines if all peers begin them at once.
 constexpr Duration kWaryFor = 30s;
 constexpr size_t kSurgeOfAWaryPeer = 1;
+constexpr size_t kLatecomersOfABurst = 2;
 // The start of a flood looks like a stall, so for this long searches wait and see.
 constexpr Duration kLongestSearchWait = 200ms;
 constexpr Duration kSearchRetry = 10ms;
@@ -139,14 +140,16 @@ Task<Ticket> Admission::admit_search(Time deadline, double client_share) {
   const double lot = draw_lot(client_share);
   const Time give_up = std::min(deadline, clock_.now() + kLongestSearchWait);
   const Ticket waiting = Ticket::counted_in(waiting_searches_);
+  size_t waiting_half_way = waiting_searches_;
   for (;;) {
     const bool has_room = lot >= pressure_on_searches() && has_room_for_search(client_share);
     if (has_room && !is_wary_of_search(client_share)) {
       break;
     }
     if (clock_.now() >= give_up || is_refusing_searches(client_share) || rpc_.pressure().has_lasted()) {
-      // A few that nobody has joined have met by chance.
-      if (has_room && waiting_searches_ <= kFewSearches && !is_refusing_searches(client_share)) {
+      // A burst has all come by now, and only a flood goes on growing.
+      if (has_room && waiting_searches_ <= waiting_half_way + kLatecomersOfABurst &&
+          !is_refusing_searches(client_share)) {
         break;
       }
       ++counters_.searches_refused;
@@ -154,7 +157,9 @@ Task<Ticket> Admission::admit_search(Time deadline, double client_share) {
       share_of_refused_client_ = client_share;
       co_return Ticket::refused(kOverloaded);
     }
-    co_await Sleep(clock_, std::min(random_.jitter(kSearchRetry), give_up - clock_.now()));
+    const Duration left = give_up - clock_.now();
+    waiting_half_way = left > kLongestSearchWait / 2 ? waiting_searches_ : waiting_half_way;
+    co_await Sleep(clock_, std::min(random_.jitter(kSearchRetry), left));
   }
   ++counters_.searches_admitted;
   before_searches_change();

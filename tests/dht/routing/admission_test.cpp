@@ -98,28 +98,31 @@ TEST_F(AdmissionTest, AFloodShutsTheDoorOnlyOnItsOwnClient) {
   EXPECT_TRUE(admission.admit_removal(kModest));
 }
 
-TEST_F(AdmissionTest, SlowSearchesHoldTheNextSurgeBackOnlyIfOthersWereRefusedMeanwhile) {
+TEST_F(AdmissionTest, SlowSearchesBesideRefusedOnesHoldTheNextFloodBackButNoBurst) {
   const auto enter = [](Admission* door, std::vector<Ticket>* tickets) -> Task<> {
     if (Ticket ticket = co_await door->admit_search()) {
       tickets->push_back(std::move(ticket));
     }
   };
-  const auto run_up_to = [&](size_t most, Duration length) {
+  const auto run_up_to = [&](size_t most, Duration length, Duration gap = {}) {
     std::vector<Ticket> running;
     TaskScope searches;
     for (size_t asked = 0; asked < most; ++asked) {
       searches.spawn(enter(&admission, &running));
+      world.run_for(gap);
     }
     world.run_for(length);
     return running.size();
   };
   EXPECT_EQ(run_up_to(100, 2s), 100);
   world.run_for(25s);
-  EXPECT_EQ(run_up_to(1000, 2s), 512);
-  world.run_for(25s);
-  EXPECT_EQ(run_up_to(100, 500ms), 2);
+  EXPECT_EQ(run_up_to(600, 2s, 1ms), 512);
+  world.run_for(18s);
+  EXPECT_EQ(run_up_to(16, 300ms), 16);
+  world.run_for(8s);
+  EXPECT_EQ(run_up_to(50, 300ms, 5ms), 2);
   world.run_for(10s);
-  EXPECT_EQ(run_up_to(100, 500ms), 100);
+  EXPECT_EQ(run_up_to(50, 300ms, 5ms), 50);
 }
 
 TEST_F(AdmissionTest, AStallThatDrainsRefusesNothing) {
