@@ -1,5 +1,6 @@
 """Disks that are full, unreadable, stalled or gone."""
 
+import functools
 import itertools
 import json
 import os
@@ -198,11 +199,18 @@ def test_a_publish_that_a_full_first_holder_refuses_leaves_the_thumbnail(site):
         """Its body is small enough for a full store, and its thumbnail is not."""
         return features(descriptors(9000 + number, 12), thumbnail=b"\xff\xd8\xff" + letter * 4000)
 
+    def publish_again(letter, number):
+        return peer.publish(image(number, letter), name=f"p{number}", deadline_ms=1500).status
+
     ids = [peer.save(image(number, b"a"), name=f"p{number}") for number in range(24)]
-    fill(peers, 16, 2)
-    require(small.status()["stored"]["room_bytes"] == 0, "the small peer is not full")
-    answers = each(lambda n: peer.publish(image(n, b"b"), name=f"p{n}", deadline_ms=1500).status, range(24), 16)
-    require(set(answers) == {503}, answers)
+    # A pause of the machine can end a fill early, and a store that merges its files finds room again.
+    for letter in b"bcdefghi":
+        fill(peers, 16, 2)
+        is_full = small.status()["stored"]["room_bytes"] == 0
+        answers = each(functools.partial(publish_again, bytes([letter])), range(24), 16)
+        if is_full and set(answers) == {503}:
+            break
+    require(is_full and set(answers) == {503}, (is_full, answers))
     small.stop()
     small.options = ["--max-disk", "500MB"]
     small.start()

@@ -70,8 +70,15 @@ def test_removals_make_room_if_all_but_two_peers_are_full(site):
 def test_a_list_that_fills_its_holders_splits_into_the_peers_that_join(site, is_full, newcomers):
     """B9, B16. --split-at only makes it certain that the list gets so long. A quick load with no option does too."""
     peer, *_ = site.found(4, "--max-disk", "20MB", "--split-at", 85000)
-    count = len(fill(site.peers, 8, 4)) if is_full else 0
-    require(count > 200 or not is_full, "the stores were not filled")
+    saved = set()
+
+    def is_filled():
+        """A pause of the machine can end a fill early."""
+        saved.update(fill(site.peers, 8, 4))
+        return len(saved) > 200
+
+    require(not is_full or until(is_filled, 120), "the stores were not filled")
+    count = len(saved)
     join(peer, [site.new_peer("--max-disk", size, "--split-at", 85000) for size in newcomers])
     if not is_full:
         count = len(each(lambda n: time.sleep(0.05) or peer.save(clustered(n)), range(320), 1))
