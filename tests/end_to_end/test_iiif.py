@@ -97,6 +97,11 @@ def test_the_rights_nearest_to_the_picture_count(sync, client):
     assert rights == {"own": "InC", "several": "BY NC", "annotated": "ND", "plain": "CC0"}
 
 
+def test_a_picture_gets_as_many_of_its_licences_as_fit(sync, client):
+    assert sync(top=manifest(canvas("long", image(1, license=["BY", "terms" * 300, "NC"])))).returncode == 0
+    assert next(client.listings()).rights == "BY NC"
+
+
 def test_a_picture_whose_rights_are_disputed_is_not_published(sync, client):
     canvases = [canvas("free", image(1)), canvas("kept", image(1, rights="InC")), canvas("other", image(2))]
     done = sync(top=manifest(*canvases, canvas("again", image(2)), rights="CC0"))

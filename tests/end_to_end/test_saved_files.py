@@ -1,5 +1,6 @@
 """The files and tables that commands write."""
 
+import os
 import re
 import stat
 import subprocess
@@ -27,6 +28,20 @@ def test_a_file_is_replaced_whole_or_not_at_all(peer, client, scan):
     thumbnail = client.thumbnail(next(client.listings()))
     assert (file.read_bytes(), stat.S_IMODE(file.stat().st_mode)) == (thumbnail, 0o660)
     assert thumbnail in subprocess.check_output([*command, "/dev/stdout"])
+
+
+def test_a_file_may_have_the_longest_name(peer, client, scan):
+    peer.run("get", client.publish(scan("a.tif", 1)), "--thumbnail", file := Path("n" * 255))
+    assert file.read_bytes() == client.thumbnail(next(client.listings()))
+
+
+def test_a_writable_file_may_lie_in_a_read_only_folder(peer, client, scan):
+    file = Path(scan("saved/thumbnail", 2))
+    file.parent.chmod(0o555)
+    unprivileged = ["setpriv", "--bounding-set=-dac_override", "--inh-caps=-dac_override"] if os.geteuid() == 0 else []
+    command = [PROGRAM, "get", client.publish(scan("a.tif", 1)), "--peer", peer.url, "--thumbnail", file]
+    subprocess.run([*unprivileged, *command], check=True)
+    assert file.read_bytes() == client.thumbnail(next(client.listings()))
 
 
 def test_no_separator_makes_a_formula_of_a_text_and_a_manifest_gives_it_back(peer, client, scan):

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <climits>
 #include <fstream>
 #include <random>
 #include <system_error>
@@ -27,10 +28,18 @@ bool names_an_open_file(const fs::path& path) {
   return fs::is_symlink(path) && (folder == "/dev" || folder == "/dev/fd" || folder.native().starts_with("/proc/"));
 }
 
+bool is_in_read_only_folder(const fs::path& file) {
+  return access(fs::canonical(file).parent_path().c_str(), W_OK) != 0;
+}
+
+fs::path name_for_draft_of(const fs::path& file) {
+  const std::string suffix = fmt::format(".unfinished-{:08x}", std::random_device()());
+  return file.parent_path() / (file.filename().string().substr(0, NAME_MAX - suffix.size()) + suffix);
+}
+
 }  // namespace
 
-Draft::Draft(fs::path file, mode_t mode)
-    : file_(std::move(file)), name_(fmt::format("{}.unfinished-{:08x}", file_.string(), std::random_device()())) {
+Draft::Draft(fs::path file, mode_t mode) : file_(std::move(file)), name_(name_for_draft_of(file_)) {
   const int descriptor = open(name_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode);
   stream_.reset(descriptor < 0 ? nullptr : fdopen(descriptor, "w"));
   require_written(stream_ != nullptr, file_);
@@ -60,7 +69,8 @@ void Draft::finish() {
 void write_file(const fs::path& path, std::string_view bytes) {
   struct stat former{};
   const bool exists = stat(path.c_str(), &former) == 0;
-  if (exists ? !S_ISREG(former.st_mode) || names_an_open_file(path) : fs::is_symlink(path)) {
+  if (exists ? !S_ISREG(former.st_mode) || names_an_open_file(path) || is_in_read_only_folder(path)
+             : fs::is_symlink(path)) {
     write_in_place(path, bytes);
     return;
   }

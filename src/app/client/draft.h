@@ -31,7 +31,8 @@ class Draft {
   std::unique_ptr<FILE, int (*)(FILE*)> stream_{nullptr, std::fclose};
 };
 
-// Through a draft, unless it is a pipe, a device or one of the command's own outputs. Follows links.
+// Through a draft, unless it is a pipe, a device, one of the command's own outputs, or in a read-only folder.
+// Follows links.
 void write_file(const std::filesystem::path& path, std::string_view bytes);
 // A failure or a power cut may leave any part of the bytes.
 void write_in_place(const std::filesystem::path& path, std::string_view bytes);

@@ -4,6 +4,7 @@
 
 #include "app/client/remote/download.h"
 #include "app/http/text.h"
+#include "search/records/record.h"
 
 namespace mosaic::app::client {
 namespace {
@@ -61,7 +62,9 @@ LabelChange label_within(LabelChange label, const Json& resource) {
   std::string rights;
   for (const Json& statement : each(field(resource, {"rights", "license"}))) {
     const std::string text = link_in(statement).empty() ? text_in(statement) : link_in(statement);
-    rights += (rights.empty() || text.empty() ? "" : " ") + text;
+    if (rights.empty() || rights.size() + text.size() < search::kMaxRightsBytes) {
+      rights += (rights.empty() || text.empty() ? "" : " ") + text;
+    }
   }
   if (!rights.empty()) {
     label.rights = rights;
