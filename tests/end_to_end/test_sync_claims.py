@@ -46,6 +46,13 @@ def test_taking_over_spares_what_only_another_manifest_has(peer, client, folder)
     assert ([gone["name"] for gone in report["gone"]], names(client)) == (["1.tif"], ALL[1:])
 
 
+def test_a_renamed_manifest_takes_over_the_rows_that_it_has_dropped(peer, client, folder):
+    peer.run("publish", "f", *write_manifest(*ALL[2:], name="maps.csv"))
+    peer.run("publish", "f", *write_manifest(*ALL[:3], name="monday.csv"))
+    peer.run("publish", "f", "--delete", "--take-over", *write_manifest(*ALL[1:3], name="tuesday.csv"))
+    assert names(client) == ALL[1:]
+
+
 @pytest.mark.parametrize(("before", "after"), [("", "A"), ("A", "")])
 def test_a_manifest_keeps_its_listings_with_its_first_name_and_without_its_last(peer, client, scan, before, after):
     rows = {scan(f"f/{name}", int(name[0])): "" for name in ALL}

@@ -358,7 +358,7 @@ class Removal {
   void note_looks(BatchWorker& worker, const InputFile& file) const {
     sync::NoteBatch looks;
     sync::NoteBatch notes;
-    const sync::Note note{.since = sync::read_run_number(worker.peer), .features_version = vision::kFeaturesVersion};
+    const sync::Note note{.since = last_run_.get(), .features_version = vision::kFeaturesVersion};
     for (const vision::Features& page : read_pages(file, worker.extractors)) {
       const sync::Key key{options_.under ? sync::tag_of(*options_.under) : sync::kEveryName,
                           search::ImageId::of(page.descriptors)};
@@ -450,6 +450,10 @@ class Removal {
   Workers workers_;
   sync::FileReader reader_;
   sync::Looks looks_{workers_};
+  const std::shared_future<uint64_t> last_run_ = std::async(std::launch::deferred, [this] {
+    PeerClient peer(workers_.options());
+    return sync::read_run_number(peer);
+  });
   std::vector<sync::RemovedFile> of_folders_;
   sync::RemainsFinder finder_{of_folders_, workers_, looks_};
   std::vector<Result> results_;

@@ -2,6 +2,7 @@
 #include "app/http/json.h"
 #include "app/http/routes.h"
 #include "app/parse_json.h"
+#include "dht/directory/directory.h"
 #include "search/hex.h"
 
 namespace mosaic::app {
@@ -60,8 +61,11 @@ Reply get_notes(Call call) {
   for (const search::Note& note : page->notes) {
     found.push_back({{"key", note.key}, {"value", to_base64(note.value)}});
   }
-  co_return json_response(
-      {{"notes", std::move(found)}, {"next", page->next ? search::to_hex(bytes_of(*page->next)) : ""}});
+  Json answer = {{"notes", std::move(found)}, {"next", page->next ? search::to_hex(bytes_of(*page->next)) : ""}};
+  if (const dht::Era era = call.site.node.dht().directory().routes().highest_era(); era > 0) {
+    answer["era"] = era;
+  }
+  co_return json_response(answer);
 }
 
 Reply put_notes(Call call) {

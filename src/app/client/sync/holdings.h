@@ -1,6 +1,7 @@
 // What the network holds for one publisher, as a plain value: its listings, their tombstones and the sync's notes.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <map>
 #include <optional>
@@ -87,6 +88,7 @@ struct Note {
   // As from `subfolders_above`, if a manifest gives names, which do not show where their files lie.
   std::vector<uint64_t> subfolders;
 
+  uint64_t last_run() const { return std::max(since, gone_since); }
   bool is_claimed_by(Collection one) const;
   // A collection that has let go leaves the listing to one that has not.
   void pass_to_claimant();

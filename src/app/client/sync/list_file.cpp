@@ -33,7 +33,7 @@ bool was_deleted(const Entry& entry) { return !entry.live && entry.note && entry
 // Its file may return, and find it as if it had stayed.
 bool awaits_return(const Entry& entry) { return was_deleted(entry) && !entry.is_removed(); }
 
-uint64_t run_of_deletion(const Entry& entry) { return std::max(entry.note->since, entry.note->gone_since); }
+uint64_t run_of_deletion(const Entry& entry) { return entry.note->last_run(); }
 
 Entries joined(Entries entries, const Entries& more) {
   entries.insert(entries.end(), more.begin(), more.end());

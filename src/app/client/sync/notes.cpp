@@ -72,9 +72,17 @@ void for_each_note(PeerClient& peer, const std::string& kind, const std::functio
 
 std::string key_of_loss(Collection collection) { return "loss of " + search::to_hex(bytes_of(collection)); }
 
-uint64_t read_number(PeerClient& peer, const std::string& key) {
-  const Json notes = read_page(peer, kRunKind, {"key", key}).at("notes");
+std::string key_of_era(Collection collection, Place manifest) {
+  return "era of " + search::to_hex(bytes_of(collection)) + search::to_hex(bytes_of(manifest));
+}
+
+uint64_t number_in(const Json& page) {
+  const Json& notes = page.at("notes");
   return notes.empty() ? 0 : ByteReader(value_of(notes.front())).read<uint64_t>();
+}
+
+uint64_t read_number(PeerClient& peer, const std::string& key) {
+  return number_in(read_page(peer, kRunKind, {"key", key}));
 }
 
 }  // namespace
@@ -93,7 +101,21 @@ std::vector<Key> read_index(PeerClient& peer, Collection collection) {
   return keys;
 }
 
-uint64_t read_run_number(PeerClient& peer) { return read_number(peer, kRunKey); }
+uint64_t read_saved_run_number(PeerClient& peer) { return read_number(peer, kRunKey); }
+
+uint64_t read_run_number(PeerClient& peer) {
+  uint64_t number = read_saved_run_number(peer);
+  if (number == 0) {
+    read_notes(peer, [&](Key, const Note& note) { number = std::max(number, note.last_run()); });
+  }
+  return number;
+}
+
+std::optional<uint64_t> read_unchecked_era(PeerClient& peer, Collection collection, Place manifest) {
+  const Json page = read_page(peer, kRunKind, {"key", key_of_era(collection, manifest)});
+  const uint64_t era = page.value("era", uint64_t{0});
+  return era == number_in(page) ? std::nullopt : std::optional(era);
+}
 
 uint64_t read_run_of_loss(PeerClient& peer, Collection collection) {
   return read_number(peer, key_of_loss(collection));
@@ -149,6 +171,10 @@ void NoteBatch::add_run_number(uint64_t number) { notes_.push_back(item_of(kRunK
 
 void NoteBatch::add_run_of_loss(Collection collection, uint64_t number) {
   notes_.push_back(item_of(kRunKind, key_of_loss(collection), number == 0 ? "" : bytes_of(number)));
+}
+
+void NoteBatch::add_checked_era(Collection collection, Place manifest, uint64_t era) {
+  notes_.push_back(item_of(kRunKind, key_of_era(collection, manifest), bytes_of(era)));
 }
 
 void NoteBatch::add(ImageId image, const Look& look) {

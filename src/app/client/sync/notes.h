@@ -17,8 +17,12 @@ void read_notes(PeerClient& peer, const std::function<void(Key, const Note&)>& t
 std::vector<Key> read_index(PeerClient& peer, Collection collection);
 std::optional<Note> read_note(PeerClient& peer, Key key);
 void save_note(PeerClient& peer, Key key, const Note& note);
-// The highest that a note may have as its `since`.
+// The highest that a note may have. If none is saved, as after a recovery, it reads all notes.
 uint64_t read_run_number(PeerClient& peer);
+// Zero if there is none.
+uint64_t read_saved_run_number(PeerClient& peer);
+// The network's era, unless it is the one in which the collection's notes were last checked with this manifest.
+std::optional<uint64_t> read_unchecked_era(PeerClient& peer, Collection collection, Place manifest);
 // The run since which over half of the collection's files have been missing, or zero.
 uint64_t read_run_of_loss(PeerClient& peer, Collection collection);
 std::optional<Look> read_look(PeerClient& peer, ImageId image);
@@ -30,6 +34,7 @@ class NoteBatch {
   void add(ImageId image, const Look& look);
   void add_run_number(uint64_t number);
   void add_run_of_loss(Collection collection, uint64_t number);
+  void add_checked_era(Collection collection, Place manifest, uint64_t era);
   // Leaves the batch empty. If it throws, any of them may have been saved.
   void save(PeerClient& peer);
 

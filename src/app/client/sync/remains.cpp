@@ -44,6 +44,7 @@ bool RemainsFinder::leaves_nothing(PeerClient& peer, const RemovedFile& file) {
     }
   }
   for (const Key key : noted_at_.at(file.place)) {
+    survey_.read_if_unfinished(peer, key);
     near.push_back(survey_.at(key));
   }
   const auto is_other = [&](const Entry& entry) {

@@ -397,9 +397,30 @@ void Selection::note_unread_files() {
   }
 }
 
+void Selection::note_predecessors(const Holdings& holdings) {
+  if (!options_.takes_over) {
+    return;
+  }
+  std::map<Place, int64_t> majorities;
+  std::set<std::pair<Place, Place>> counted_files;
+  for (const auto& [key, entry] : holdings.all()) {
+    for (const Note note = entry.note.value_or(Note()); const Claim& claim : note.claims) {
+      if (entry.live && !claim.has_lapsed && whole_folders_.contains(claim.collection) &&
+          counted_files.emplace(claim.manifest, claim.place).second) {
+        majorities[claim.manifest] += places_.contains(claim.place) ? 1 : -1;
+      }
+    }
+  }
+  for (const auto& [manifest, majority] : majorities) {
+    if (majority > 0) {
+      predecessors_.insert(manifest);
+    }
+  }
+}
+
 bool Selection::speaks_for(const Claim& claim) const {
-  return whole_folders_.contains(claim.collection) &&
-         (claim.manifest == manifest_ || claim.manifest == Place{} || manifest_ == Place{});
+  return whole_folders_.contains(claim.collection) && (claim.manifest == manifest_ || claim.manifest == Place{} ||
+                                                       manifest_ == Place{} || predecessors_.contains(claim.manifest));
 }
 
 bool Selection::has_lost_file_of(const Claim& claim) const {

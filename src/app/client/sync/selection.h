@@ -23,6 +23,8 @@ class Selection {
   Selection(const PublishOptions& options, Batch& batch);
 
   Link link_to(const std::string& url) const;
+  // Zero if there is none.
+  Place manifest() const { return manifest_; }
   bool is_one_file() const { return is_one_file_; }
   // Such a file keeps the name and the collection that a sync of a folder above it gave it. Throws Rejected
   // if it might replace another file's listing. REQUIRES: its pages.
@@ -34,7 +36,9 @@ class Selection {
   // The collections of which no file was left out of the command.
   const std::map<Collection, WholeFolder>& whole_folders() const { return whole_folders_; }
   bool has_file_named(const std::string& name) const { return names_.contains(name); }
-  // Whether it is a claim of one of those, and of no other manifest than the command's.
+  // With --take-over, the manifest takes the place of each other one of whose files it has over half.
+  void note_predecessors(const Holdings& holdings);
+  // Whether it is a claim of one of those folders, and of no other manifest than the command's or its predecessors.
   bool speaks_for(const Claim& claim) const;
   // Whether it is a claim of one of those folders, which no longer has its file.
   bool has_lost_file_of(const Claim& claim) const;
@@ -91,6 +95,7 @@ class Selection {
   std::string other_naming_;
   std::map<Collection, Collection> other_hashes_;
   Place manifest_{};
+  std::set<Place> predecessors_;
   std::filesystem::file_time_type manifest_time_;
   bool has_bad_rows_ = false;
   // Nothing if no row has a name.

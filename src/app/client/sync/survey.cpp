@@ -53,10 +53,11 @@ bool Survey::read_whole(PeerClient& peer, size_t most) {
   const std::lock_guard lock(mutex_);
   // They are written first and read last, so another sync's new listing is never seen without its note.
   read_notes(peer, [&](Key key, const Note& note) { holdings_.note(key, interpret_(note)); });
-  run_number_ = read_run_number(peer) + 1;
+  run_number_ = read_saved_run_number(peer) + 1;
   for (const auto& [key, entry] : holdings_.all()) {
-    run_number_ = std::max(run_number_, entry.note ? entry.note->since + 1 : 0);
+    run_number_ = std::max(run_number_, entry.note ? entry.note->last_run() + 1 : 0);
   }
+  reads_on_demand_ = false;
   return true;
 }
 
@@ -149,10 +150,20 @@ void Survey::read_record_again(PeerClient& peer, ImageId image) {
   merge(image, record);
 }
 
+void Survey::read_if_unfinished(PeerClient& peer, Key key) {
+  if (const std::lock_guard lock(mutex_); holdings_.at(key).live || records_.contains(key.image)) {
+    return;
+  }
+  const Json listings = peer.own_record(key.image.text()).at("listings");
+  if (std::any_of(listings.begin(), listings.end(), [&](const Json& item) { return name_of(item) == key.name; })) {
+    read_record(peer, key.image);
+  }
+}
+
 void Survey::save(PeerClient& peer, NoteBatch& notes) {
   if (const std::lock_guard lock(first_batch_); !is_run_number_saved_) {
     // A later run may have overtaken this one.
-    notes.add_run_number(std::max(run_number_, read_run_number(peer)));
+    notes.add_run_number(std::max(run_number_, read_saved_run_number(peer)));
     notes.save(peer);
     is_run_number_saved_ = true;
   }

@@ -28,6 +28,8 @@ class Survey {
   void read_note(PeerClient& peer, Key key);
   void read_record(PeerClient& peer, ImageId image);
   void read_record_again(PeerClient& peer, ImageId image);
+  // A publish that broke off may have reached the record, and not yet the catalogue. Only its note leads there.
+  void read_if_unfinished(PeerClient& peer, Key key);
   // As the network has it now. The survey stays as it is.
   std::optional<Note> current_note(PeerClient& peer, Key key) const;
   // The listings of the file's name that have ended, but for namesakes from elsewhere.
@@ -50,7 +52,7 @@ class Survey {
   Holdings holdings() const;
   // Whether its name or its image was listed before this sync.
   bool was_in_catalogue(Key key) const { return first_names_.contains(key.name) || first_images_.contains(key.image); }
-  // Whether the image's look is known to be in the network.
+  // Whether a note promises that the image's look is in the network.
   bool has_look_of(ImageId image) const;
   // Of the listing as it was read, or else of the tombstone that covers it. Empty if the record had neither.
   std::string version_of(Key key) const;

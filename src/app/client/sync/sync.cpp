@@ -8,6 +8,7 @@
 #include "app/client/remote/download.h"
 #include "app/client/remote/fetcher.h"
 #include "app/client/sync/advice.h"
+#include "app/client/sync/mending.h"
 #include "app/client/sync/orphans.h"
 #include "app/client/sync/outcome.h"
 #include "app/client/sync/places.h"
@@ -44,6 +45,9 @@ class Sync {
     batch_.run_pass_over_rest(workers_, std::bind_front(&Sync::take_file, this));
     carry_out_plans();
     batch_.run_pass_over_rest(workers_, [&](BatchWorker&, size_t position) { return result_of(position); });
+    if (!options_.dry_run && (unchecked_era_ || (options_.force && !selection_.whole_folders().empty()))) {
+      mend_notes(selection_, survey_, *scout_, workers_, unchecked_era_);
+    }
     settle_orphans(selection_, plan_, survey_, looks_, options_, workers_, batch_);
   }
 
@@ -64,7 +68,7 @@ class Sync {
     for (const auto& [collection, folder] : selection_.whole_folders()) {
       collections.insert(collection);
     }
-    if (run_.replace && !run_.is_vouched_for()) {
+    if (run_.no_thumbnails || (run_.replace && !run_.is_vouched_for())) {
       std::ranges::transform(selection_.files, std::inserter(collections, collections.end()), &File::collection);
     }
     for (const auto& [other, own] : selection_.other_hashes()) {
@@ -75,15 +79,34 @@ class Sync {
     return collections;
   }
 
+  void read_holdings(PeerClient& peer) {
+    const std::set<Collection> collections = collections_to_survey();
+    // Any listing may be an earlier scan that is to lose its thumbnail.
+    if (options_.no_thumbnails) {
+      survey_.read_catalogue(peer);
+    } else {
+      survey_.read_near(workers_, collections, selection_.files.size());
+    }
+    // By now the peer has asked every range that has notes, and knows its era.
+    unchecked_era_ = unchecked_era(peer, selection_);
+    if (unchecked_era_) {
+      survey_.read_catalogue(peer);
+    }
+    const auto is_surveyed = [&](const Claim& one) { return !one.has_lapsed && collections.contains(one.collection); };
+    std::vector<Key> unlisted;
+    for (const Holdings holdings = survey_.holdings(); const auto& [key, entry] : holdings.all()) {
+      if (!entry.live && entry.note && std::ranges::any_of(entry.note->claims, is_surveyed)) {
+        unlisted.push_back(key);
+      }
+    }
+    workers_.for_each(unlisted.size(),
+                      [&](BatchWorker& worker, size_t n) { survey_.read_if_unfinished(worker.peer, unlisted[n]); });
+  }
+
   void begin() {
     PeerClient peer(workers_.options());
     try {
-      // Any listing may be an earlier scan that is to lose its thumbnail.
-      if (options_.no_thumbnails) {
-        survey_.read_catalogue(peer);
-      } else {
-        survey_.read_near(workers_, collections_to_survey(), selection_.files.size());
-      }
+      read_holdings(peer);
     } catch (const CommandError& error) {
       if (!options_.dry_run || options_.deletes || error.code != "unauthorized") {
         throw;
@@ -95,6 +118,7 @@ class Sync {
     }
     run_.number = survey_.run_number();
     const Holdings holdings = survey_.holdings();
+    selection_.note_predecessors(holdings);
     scout_.emplace(selection_, run_, holdings, survey_, looks_, workers_);
     if (!options_.dry_run) {
       note_great_losses(peer, selection_, holdings, survey_);
@@ -325,6 +349,7 @@ class Sync {
   Survey survey_;
   // They need the token, and a dry run does not.
   bool lacks_notes_ = false;
+  std::optional<uint64_t> unchecked_era_;
   Looks looks_{workers_};
   std::optional<Scout> scout_;
   Plan plan_;
