@@ -10,7 +10,7 @@
 so a name that was listed throughout has a live entry whenever it is read. The command reads a name again if such an entry lacks its live record,
 or if a page ended within the name's entries, until that brings no news. It fails after 50 rounds.
 
-Renames had the same gap. With `--mine`, an ended listing now comes with the entry of the image's latest name. We guessed that a whole backup was safe, since one record has both names.
+Renames had the same gap. With `--mine`, an ended listing then came with the entry of the image's latest name, which [was not enough](own-backup-lacks-renamed-pictures.md). We guessed that a whole backup was safe, since one record has both names.
 The test lost 3 of 20: the old name's later tombstone came through the catalogue. So a record whose listing the catalogue has ended is read again too.
 
 Two options were dropped unmeasured. A second pass over all catalogues has the same gap, only shorter. Reading every ended name again costs a request for each removal ever made.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "search/archive/hints.h"
 #include "search/records/catalogue_entry.h"
 #include "search/records/statement.h"
 
@@ -18,6 +19,10 @@ bool is_under(const ExportCursor& prefix, dht::Key key, std::string_view name) {
 ExportCursor name_of(const ExportCursor& entry) {
   static const std::string kUnnamed = layout::catalogue_prefix(layout::kCatalogueKind, layout::tag_of(""));
   return entry.name.starts_with(kUnnamed) ? entry : ExportCursor{entry.key, entry.name.substr(0, kUnnamed.size())};
+}
+
+ExportCursor place_of(ImageId id, layout::Slot slot) {
+  return {layout::catalogue_key(id, slot), layout::catalogue_name(layout::kCatalogueKind, id, slot)};
 }
 
 }  // namespace
@@ -42,10 +47,14 @@ bool BackupLedger::add(const CopiedItem& item) {
       is_news |= note({entry.key, std::string(entry.name)}, &Listing::in_catalogue,
                       listed_label(entry.value).has_value(), entry.version);
     } else if (entry.name.starts_with(layout::kListingKind) && name && name->name) {
-      const layout::Slot slot{*name->publisher, *name->name};
-      const ExportCursor place{layout::catalogue_key(name->id, slot),
-                               layout::catalogue_name(layout::kCatalogueKind, name->id, slot)};
-      is_news |= note(place, &Listing::in_record, !entry.value.empty() && !is_tombstone(entry), entry.version);
+      is_news |= note(place_of(name->id, {*name->publisher, *name->name}), &Listing::in_record,
+                      !entry.value.empty() && !is_tombstone(entry), entry.version);
+    } else if (entry.name.starts_with(kLeadKind) && name && name->name && is_news) {
+      // Even a known lead counts again: when it was last followed, its publish may have been under way.
+      const ExportCursor place = place_of(name->id, {*name->publisher, *name->name});
+      std::optional<dht::Version>& lead = listings_[place].lead;
+      lead = std::max(lead, std::optional(entry.version));
+      names_with_news_.insert(name_of(place));
     }
   }
   return is_news;
@@ -81,6 +90,7 @@ std::optional<DoubtfulName> BackupLedger::doubt_about(const ExportCursor& name) 
     const Listing& listing = at->second;
     lacks_record |=
         listing.in_catalogue.is_live() && (!listing.stands() || listing.in_record.live < listing.in_catalogue.live);
+    lacks_record |= listing.lead > std::max(listing.in_record.live, listing.in_record.ended);
     if (const auto id = layout::catalogue_image(at->first.name);
         id && listing.in_record.is_live() && !listing.stands()) {
       doubt.outdated.insert(*id);

@@ -50,6 +50,7 @@ class BackupLedger {
   struct Listing {
     Seen in_record;
     Seen in_catalogue;
+    std::optional<dht::Version> lead;
 
     bool stands() const { return in_record.is_live() && in_record.live > in_catalogue.ended; }
   };

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "search/archive/hints.h"
 #include "search/records/outlived_removal.h"
 #include "search/records/stored_record.h"
 
@@ -122,22 +123,17 @@ Step read_item(storage::DiskStore& store, const ExportCursor& at) {
   return step;
 }
 
-dht::Batch entry_of_new_name(storage::DiskStore& store, const StoredRecord& record, layout::Slot old) {
-  const StoredListing* latest = nullptr;
+dht::Batch leads_from(const StoredRecord& record, layout::Slot old) {
+  dht::Batch leads;
   for (const StoredListing& listing : record.listings) {
     if (listing.live && listing.slot == old) {
       return {};
     }
-    if (listing.live && listing.slot.publisher == old.publisher && record.is_done(store, listing) &&
-        (latest == nullptr || listing.origin > latest->origin)) {
-      latest = &listing;
+    if (listing.live && listing.slot.publisher == old.publisher) {
+      leads.add({record.id.key, layout::slot_name(kLeadKind, record.id, listing.slot), listing.version, {}});
     }
   }
-  dht::Batch entry;
-  if (latest != nullptr) {
-    latest->add_to_catalogue(entry, record.id);
-  }
-  return entry;
+  return leads;
 }
 
 }  // namespace
@@ -171,9 +167,9 @@ std::vector<CopiedItem> export_listing(storage::DiskStore& store, uint64_t linea
       item.add({id.key, name, stored->version, stored->value});
     }
   }
-  std::vector<CopiedItem> items{{lineage, std::move(item).finish()}, {lineage, entry_of_new_name(store, record, slot)}};
-  std::erase_if(items, [](const CopiedItem& any) { return any.entries.empty(); });
-  return items;
+  dht::Batch entries = std::move(item).finish();
+  entries.add(leads_from(record, slot));
+  return entries.empty() ? std::vector<CopiedItem>() : std::vector<CopiedItem>{{lineage, std::move(entries)}};
 }
 
 }  // namespace mosaic::search

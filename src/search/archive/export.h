@@ -35,8 +35,8 @@ inline constexpr size_t kMaxExportPageItems = 1024;
 ExportPage export_page(storage::DiskStore& store, uint64_t lineage, ExportCursor from, dht::Key last,
                        size_t max_items = kMaxExportPageItems);
 
-// What the record has of one listing, live or ended. Nothing if it has never heard of it. One that may have been
-// renamed is followed by the catalogue entry of its publisher's latest listing of the image.
+// What the record has of one listing, live or ended. Nothing if it has never heard of it. An ended one comes with a
+// lead to each of its publisher's live listings of the image.
 std::vector<CopiedItem> export_listing(storage::DiskStore& store, uint64_t lineage, ImageId id, layout::Slot slot);
 
 }  // namespace mosaic::search

@@ -267,6 +267,36 @@ TEST_P(IntoANewNetwork, ComesWhatWasReplacedOrRenamedDuringTheBackup) {
   }
 }
 
+TEST_P(IntoANewNetwork, ComesEveryNameOfAnImageThatWasRenamedAMomentAgo) {
+  BackedUpNetwork old;
+  const PublisherId publisher = old.node(kOurs).publisher().id();
+  size_t tried = 0;
+  const auto name_in_part = [&](size_t part) {
+    while (BackupQuery::from({.key = layout::catalogue_key({}, layout::Slot::of(publisher, std::to_string(++tried)))})
+               .part != part) {
+    }
+    return std::to_string(tried);
+  };
+  std::map<std::string, uint32_t> before;
+  for (const uint32_t number : {1, 1, 1, 2}) {
+    old.add(number, {.name = before.emplace(name_in_part(1), number).first->first});
+  }
+  const auto read = [&](const BackupQuery& query) {
+    if (query.part == 1) {
+      for (const auto& [name, number] : std::exchange(before, {})) {
+        old.add(number, {.name = name_in_part(0), .title = name});
+        old.end(number, name);
+      }
+    }
+    return old.world.run(old.node(kOurs).backups().read(query, old.soon()));
+  };
+  BackedUpNetwork fresh(2);
+  fresh.restore(read_whole_backup(read, GetParam() ? std::optional(publisher) : std::nullopt).value());
+  EXPECT_EQ(fresh.catalogue().size(), 4);
+  EXPECT_EQ(fresh.texts(1), old.texts(1));
+  EXPECT_EQ(fresh.texts(2), old.texts(2));
+}
+
 TEST(Backup, OfOnePublisherWaitsForARebuiltCatalogue) {
   BackedUpNetwork network(1, 17);
   const PublisherId publisher = network.node(kOurs).publisher().id();

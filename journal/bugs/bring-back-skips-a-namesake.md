@@ -1,0 +1,17 @@
+# `--bring-back` skipped the pages of a deleted document
+
+**Found by** the tester of the fixes to writes, a model.
+
+**How it showed.** A sync deleted a TIFF of four pages, or one of two folders' `cover.jpg`. The restore said "Brought back 0", and exited with 0.
+
+**Cause.** [The first fix](bring-back-skips-what-a-sync-deleted.md) took any other image of the name for a successor, even one that the backup has beside it.
+
+**Fix.** The command sends each listing with the keys of the images that are live under its name in the same backup. Such a namesake is a successor only if it has replaced the listing itself:
+it was then published with the tombstone's stamp. A backup that caught a replacement under way has the old listing's tombstone too, and then gives it no namesakes.
+
+The keys travel in an entry that a merge ignores, since older peers refuse a new parameter. Sending only the backup's time would not do, since a tombstone does not say when its listing began.
+An item has room for 8,192 keys, and a full list stands for all higher ones. So past that, a listing whose successor was published by a separate request may be brought back beside it.
+
+**Cost.** 8 bytes for each namesake in each request, and an entry in the command's memory for each listing of each backup. No more reads.
+
+**Test.** `PagesOfADocument`, and `test_all_pages_of_a_document_that_a_sync_deleted_are_brought_back` in `tests/system/test_backups.py`.
