@@ -1,13 +1,9 @@
-# A repeated `init` gives a network two rival stewards
+# A repeated `init` gave a network two rival stewards
 
-**Open.**
+**Found by** the tester of the operator's tasks, a model. The key had been moved off the machine, so `init` made another. A peer that had already joined obeyed no order.
 
-**Found by** the tester of the operator's tools, a model, on real peers.
+**Cause.** `init` kept the invite, but signed a new first order.
 
-**How it showed.** The steward's key was moved off the machine, one peer joined, the founder stopped before the founding, and `init` was repeated. The saved key was then no steward's. The early peer went on returning a blocked image while all said `healthy`, and `steward close` cut it off. It showed in 3 of 3 runs.
+**Fix.** The first order stays with the invite, and `init` says so. It refuses a `--steward-key` that holds another key.
 
-**Cause.** `init` makes a new key, and signs a new first order under the same invite. `Ledger::add` keeps whichever came first, and nothing reports the rival.
-
-**Not yet tried.** Keep the earlier first order with the earlier invite.
-
-**Test.** `test_a_repeated_init_leaves_one_steward_after_the_key_was_put_away` is expected to fail.
+**Test.** `test_a_repeated_init_keeps_the_steward_with_the_invite`.

@@ -311,6 +311,19 @@ def test_a_founder_without_a_home_gets_the_steward_key_beside_its_data_folder(tm
     assert key.stat().st_mode & 0o777 == 0o600
 
 
+def test_a_repeated_init_keeps_the_steward_with_the_invite(tmp_path):
+    key, safe, other = (tmp_path / name for name in ("key", "safe", "other"))
+    init = ("init", "--data", tmp_path / "data", "--steward-key")
+    invite = mosaic(*init, key).stdout
+    key.rename(safe)
+    again = mosaic(*init, key)
+    assert again.stdout == invite
+    assert mosaic("steward", "key", "--steward-key", safe).stdout.strip() in again.stderr
+    assert not key.exists()
+    mosaic("steward", "key", "--steward-key", other)
+    assert "another steward" in refusal(mosaic(*init, other, check=False))
+
+
 def test_two_of_three_stewards_sign_offline(stewarded, tmp_path):
     with stewarded(3) as network:
         peer = network.peers[1]

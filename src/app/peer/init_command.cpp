@@ -12,6 +12,7 @@
 #include "app/shell_word.h"
 #include "dht/config.h"
 #include "members/order.h"
+#include "search/hex.h"
 
 namespace mosaic::app {
 
@@ -73,6 +74,28 @@ std::filesystem::path choose_steward_key(const InitSettings& settings) {
   return steward_key_file(settings.steward_key);
 }
 
+// Both return what to tell the operator of the steward's key.
+std::string name_first_steward(const InitSettings& settings, Membership& membership) {
+  const std::filesystem::path file = choose_steward_key(settings);
+  membership.first_order =
+      members::first_order(members::root_key_of(membership.invite.secret), read_or_make_steward_key(file)).bytes();
+  return fmt::format("Keep a copy of {}.", file.string());
+}
+
+// Peers that have used the invite follow that steward, and would take no other.
+std::string keep_first_steward(const InitSettings& settings, const members::Order& first) {
+  const std::optional<members::SigningKey> given =
+      settings.steward_key.empty() ? std::nullopt : read_steward_key(settings.steward_key);
+  if (given && bytes_of(given->id()) != first.text().stewards().keys()) {
+    throw std::runtime_error(
+        fmt::format("an earlier `mosaic init` gave this invite another steward than {}. For a new invite and steward, "
+                    "empty {} first",
+                    settings.steward_key.string(), settings.data.string()));
+  }
+  return fmt::format("The steward is still that of the first `mosaic init`, with the public key {}.",
+                     search::to_hex(first.text().stewards().keys()));
+}
+
 void init(const InitSettings& settings) {
   const std::optional<Membership> earlier = Membership::load(settings.data);
   if (earlier && (earlier->joined || !earlier->founder)) {
@@ -96,10 +119,10 @@ void init(const InitSettings& settings) {
     }
   }
   membership.invite = choose_invite(settings, earlier, self);
-  const std::filesystem::path steward_key = choose_steward_key(settings);
-  membership.first_order =
-      members::first_order(members::root_key_of(membership.invite.secret), read_or_make_steward_key(steward_key))
-          .bytes();
+  const std::optional<members::Order> first = members::Order::parse(membership.first_order);
+  const std::string about_steward = first && earlier && earlier->invite.secret == membership.invite.secret
+                                        ? keep_first_steward(settings, *first)
+                                        : name_first_steward(settings, membership);
   membership.right_to_found = RightToFound::grant(settings.data, settings.peers);
   membership.save(settings.data);
 
@@ -113,9 +136,8 @@ void init(const InitSettings& settings) {
              "That is the invite. Keep it secret: whoever has it can join.\n"
              "Within {} minutes run `mosaic peer --data {}`. The network begins once {} more peers have joined with\n"
              "`mosaic peer --join INVITE`, to which those on one machine add --data DIR and --listen HOST:PORT.\n"
-             "Keep a copy of {}. Only that key can expel members and block images.\n",
-             RightToFound::kLifetime.count(), shell_word(settings.data.string()), settings.peers - 1,
-             steward_key.string());
+             "{} Only that key can expel members and block images.\n",
+             RightToFound::kLifetime.count(), shell_word(settings.data.string()), settings.peers - 1, about_steward);
 }
 
 }  // namespace
