@@ -21,8 +21,6 @@ struct Credentials {
   // In a network without stewards, either lets this peer take the order that names the first.
   bool is_founder = false;
   std::optional<PublicKey> first_steward;
-  // It is to give up its past for that of the peers in its invite, if they have another.
-  bool is_rejoining = false;
 };
 
 }  // namespace mosaic::members

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "dht/config.h"
+#include "dht/consensus/lineage.h"
 #include "members/packed.h"
 
 namespace mosaic::members {
@@ -33,7 +35,7 @@ Duties::Duties(Member& member, Peer peer)
       papers_(member.papers()),
       peer_(std::move(peer)),
       sources_(peer_.runtime, peer_.dht, papers_, peer_.contacts),
-      roll_(peer_.runtime, peer_.rpc, peer_.dht.directory(), papers_),
+      roll_(peer_.runtime, peer_.rpc, peer_.dht.directory(), papers_, /*is_new=*/peer_.dht.lineage().root() == 0),
       warden_(peer_.runtime, peer_.rpc, peer_.dht, papers_, roll_),
       eraser_(peer_.runtime.clock, peer_.dht, peer_.store, ledger().blocks()),
       last_moment_(peer_.runtime.clock) {
@@ -58,6 +60,7 @@ Duties::~Duties() {
 }
 
 void Duties::note_change() {
+  sources_.follow_the_dht();
   eraser_.look_again();
   warden_.stand_by();
   review_standings();
@@ -190,6 +193,17 @@ Task<std::optional<Failure>> Duties::ask_for_objections(const Order* order, Supp
   if (replaces_stewards && (!census.is_current || support != Support::enough)) {
     co_return Failure{Failure::Kind::busy,
                       "too few holders answer this peer, so the order might revoke others that it has not heard of"};
+  }
+  if (replaces_stewards && !text.stewards().drops_unknown()) {
+    const size_t dissenters =
+        co_await count_dissenters(&peer_.runtime.clock, &peer_.dht.directory(), &member_.exchange(), census.answered);
+    // So many can acknowledge an order among themselves.
+    if (const size_t unheard = census.silent.size() + dissenters; unheard >= dht::kMinCopies) {
+      co_return Failure{Failure::Kind::busy,
+                        fmt::format("{} holders do not answer, and this order would revoke any that only they have. "
+                                    "Start them, or accept that by drafting it with --drop-unknown",
+                                    unheard)};
+    }
   }
   if (text.has_expulsion() && support == Support::none && !text.expulsion().drops_unknown()) {
     co_return Failure{Failure::Kind::busy,

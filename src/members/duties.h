@@ -47,6 +47,7 @@ class Duties {
   Member& member() { return member_; }
   const Ledger& ledger() const { return papers_.ledger(); }
   Roll& roll() { return roll_; }
+  const Sources& sources() const { return sources_; }
 
   // Fetches the orders that this peer has missed, for a few seconds at most. Call it before drafting one.
   Task<Support> catch_up();

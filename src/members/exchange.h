@@ -28,6 +28,7 @@ class Exchange {
   Task<bool> agrees_with(Address peer);
   // Whether this run has had all the orders of another peer, since it began or `suspect_a_gap` was called.
   bool has_compared() const { return has_compared_; }
+  bool needs_comparing() const { return !has_compared_ || (sources_ != nullptr && sources_->is_astray()); }
   void suspect_a_gap() {
     has_compared_ = false;
     suspected_at_ = clock_.now();

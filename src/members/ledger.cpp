@@ -72,13 +72,12 @@ Ledger::Verdict Ledger::add(const Order& order) {
   return Verdict::added;
 }
 
-std::vector<Order> Ledger::remove_expulsions() {
-  std::vector<Order> removed;
-  const auto is_expulsion = [this](const Entry& entry) { return expulsions_.contains(entry.id); };
-  for (const Entry& entry : entries_ | std::views::filter(is_expulsion)) {
-    removed.push_back(*Order::parse(entry.bytes));
+std::vector<std::string> Ledger::remove_all_but_the_first() {
+  std::vector<std::string> removed;
+  for (Entry& entry : entries_ | std::views::drop(1)) {
+    removed.push_back(std::move(entry.bytes));
   }
-  std::erase_if(entries_, is_expulsion);
+  entries_.resize(entries_.size() - removed.size());
   apply_all_again();
   return removed;
 }

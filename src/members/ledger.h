@@ -35,8 +35,8 @@ class Ledger {
 
   Verdict add(const Order& order);
   bool has(const OrderId& id) const { return std::ranges::count(entries_, id, &Entry::id) > 0; }
-  // Returns them.
-  std::vector<Order> remove_expulsions();
+  // Returns their bytes.
+  std::vector<std::string> remove_all_but_the_first();
 
   // Peers with the same orders have them in the same sequence, in which each comes after those that it rests on.
   const std::vector<Entry>& entries() const { return entries_; }

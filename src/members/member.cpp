@@ -43,7 +43,7 @@ void Member::note_answer(Address callee, bool has_same_digest) {
   if (now >= std::exchange(last_answer_, now).value_or(now) + kLongSilence) {
     exchange_.suspect_a_gap();
   }
-  if (!has_same_digest || !exchange_.has_compared()) {
+  if (!has_same_digest || exchange_.needs_comparing()) {
     exchange_.compare_with(callee);
   }
 }

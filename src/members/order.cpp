@@ -68,6 +68,9 @@ std::vector<std::string> Order::in_words() const {
     add_each<PublicKey>(lines, "A steward has the key", text_.stewards().keys());
     lines.push_back(fmt::format("Uphold {} of the present stewards' orders, and revoke any other.",
                                 text_.stewards().upheld().size() / sizeof(OrderId)));
+    if (text_.stewards().drops_unknown()) {
+      lines.emplace_back("Do so even if holders that do not answer may have others.");
+    }
   } else if (text_.has_sponsor()) {
     add_each<MemberId>(lines, "Allow invites by the member", bytes_of(unpack<Card>(text_.sponsor())->member()));
   } else if (text_.has_expulsion()) {

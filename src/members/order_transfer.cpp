@@ -12,6 +12,8 @@ bool begins_with(const Ledger& ledger, size_t count, uint64_t digest) {
   return count <= ledger.entries().size() && ledger.digest_of(count) == digest;
 }
 
+bool are_known_to_differ(uint64_t root, uint64_t other) { return root != 0 && other != 0 && root != other; }
+
 }  // namespace
 
 wire::OrdersReply tell_orders(const Papers& papers, const wire::OrdersRequest& request) {
@@ -67,13 +69,18 @@ Task<std::optional<Fetched>> fetch_orders(Lobby* lobby, Papers* papers, Address 
     fetched.digest = reply.state();
     fetched.fingerprint = reply.state() ^ reply.digest();
     fetched.is_saved = !reply.is_unsaved();
-    if (sources != nullptr &&
-        !sources->heeds(from, reply.lineage_root(), fetched.fingerprint == papers->fingerprint())) {
+    fetched.lineage_root = reply.lineage_root();
+    if (sources != nullptr ? !sources->heeds(from, reply.lineage_root())
+                           : are_known_to_differ(reply.lineage_root(), papers->lineage_root())) {
       fetched.doubt = Fetched::Doubt::other_lineage;
       co_return fetched;
     }
     if (std::exchange(had, ledger.entries().size()) > ledger.entries().size()) {
-      co_return std::nullopt;  // It asked for what follows orders that it no longer has.
+      // It asked for what follows orders that it no longer has.
+      start_after(SIZE_MAX);
+      request.clear_offset();
+      begun.clear();
+      continue;
     }
     if (begins_with(ledger, reply.count(), reply.digest())) {
       co_return fetched;

@@ -13,6 +13,8 @@ struct Fetched {
   uint64_t digest = 0;
   // Of its key.
   uint64_t fingerprint = 0;
+  // Zero if it names none.
+  uint64_t lineage_root = 0;
   // Its orders and key are on its disk.
   bool is_saved = false;
   // It has stewards that this peer does not accept.
@@ -22,7 +24,7 @@ struct Fetched {
 };
 
 // Adds those that the papers lack. Nothing if the other peer fell silent, or its orders changed meanwhile.
-// One that `is_likely_dead` is sent a single datagram. Without `sources`, any peer is believed.
+// One that `is_likely_dead` is sent a single datagram. Without `sources`, any peer of the papers' lineage is believed.
 Task<std::optional<Fetched>> fetch_orders(Lobby* lobby, Papers* papers, Address from, bool is_likely_dead = false,
                                           Sources* sources = nullptr);
 

@@ -49,6 +49,9 @@ std::optional<wire::Key> Papers::read_file() {
       ledger_.add(*order);
     }
   }
+  lineage_root_ = saved.lineage_root();
+  has_joined_ = saved.has_joined();
+  brought_along_.assign(saved.brought_along().begin(), saved.brought_along().end());
   return unpack<Secret>(saved.key().secret()) ? std::optional(saved.key()) : std::nullopt;
 }
 
@@ -57,6 +60,9 @@ std::string Papers::file_contents() const {
   for (const Ledger::Entry& entry : ledger_.entries()) {
     saved.add_orders(entry.bytes);
   }
+  saved.set_lineage_root(lineage_root_);
+  saved.set_has_joined(has_joined_);
+  saved.mutable_brought_along()->Add(brought_along_.begin(), brought_along_.end());
   // A guest's is good for one run.
   if (key_ && card_.role == Role::hold) {
     *saved.mutable_key() = *key_;
@@ -116,10 +122,31 @@ void Papers::make_key(const Bans& bans) {
   note_change();
 }
 
-std::vector<Order> Papers::forget_expulsions() {
-  key_.reset();
+void Papers::note_joined(uint64_t root) {
+  if (!has_joined_ || lineage_root_ != root) {
+    has_joined_ = true;
+    lineage_root_ = root;
+    file_.save_after(0s);
+  }
+}
+
+void Papers::change_sides(uint64_t root) {
+  if (lineage_root_ != 0) {
+    std::vector<std::string> removed = ledger_.remove_all_but_the_first();
+    if (has_joined_) {
+      std::ranges::move(removed, std::back_inserter(brought_along_));
+    }
+    key_.reset();
+  }
+  lineage_root_ = root;
   note_change();
-  return ledger_.remove_expulsions();
+}
+
+std::vector<std::string> Papers::take_brought_along() {
+  if (!brought_along_.empty()) {
+    file_.save_after(0s);
+  }
+  return std::exchange(brought_along_, {});
 }
 
 void Papers::use(wire::Key key, Time made) {

@@ -39,8 +39,15 @@ class Papers {
   void consider(wire::Key offered, Duration age);
   // REQUIRES: this is a holder, and the bans cover its present ones.
   void make_key(const Bans& bans);
-  // Returns them. The key goes too, so that any holder's is taken next.
-  std::vector<Order> forget_expulsions();
+
+  // Of the lineage that the orders and the key hold in. Zero if it is unknown.
+  uint64_t lineage_root() const { return lineage_root_; }
+  // This is a peer of that lineage, and its orders hold there.
+  void note_joined(uint64_t root);
+  // Makes way for that lineage's orders and key. Those of another stop counting, but for the first stewards. A folder
+  // that has ever joined brings them along.
+  void change_sides(uint64_t root);
+  std::vector<std::string> take_brought_along();
 
   // `handler` runs soon after each change.
   void on_change(std::function<void()> handler) { on_change_ = std::move(handler); }
@@ -48,7 +55,7 @@ class Papers {
   Task<bool> is_saved_by(Time deadline) { return file_.is_saved_by(deadline); }
 
  private:
-  // Fills the ledger, and returns the key.
+  // Returns the key, and fills in the rest.
   std::optional<wire::Key> read_file();
   std::string file_contents() const;
   Card standing_card(Role role) const;
@@ -61,6 +68,9 @@ class Papers {
   const SigningKey signing_key_;
   const uint64_t run_number_;
   Ledger ledger_;
+  uint64_t lineage_root_ = 0;
+  bool has_joined_ = false;
+  std::vector<std::string> brought_along_;
   KeptFile file_;
   std::optional<wire::Key> key_;
   const Card card_;

@@ -13,6 +13,7 @@ constexpr Duration kFirstLook = 100ms;
 constexpr size_t kMaxSightings = 3000;
 constexpr std::chrono::seconds kForgottenAfter = 24h * 30;
 constexpr Duration kSaveDelay = 5s;
+constexpr size_t kMaxNeighboursMet = 64;
 
 Sighting sighting_of(const Card& card, dht::PeerId peer, Address address, bool holds, const Clock& clock) {
   return {.standing = card.standing(),
@@ -40,10 +41,14 @@ uint64_t digest_of(std::span<const dht::PeerInfo> runs) {
 
 }  // namespace
 
-Roll::Roll(Runtime& runtime, transport::Rpc& rpc, const dht::Directory& directory, const Papers& papers)
-    : runtime_(runtime), rpc_(rpc), directory_(directory), papers_(papers), file_(runtime, "sightings", [this] {
-        return packed_sightings();
-      }) {
+Roll::Roll(Runtime& runtime, transport::Rpc& rpc, const dht::Directory& directory, const Papers& papers, bool is_new)
+    : runtime_(runtime),
+      rpc_(rpc),
+      directory_(directory),
+      papers_(papers),
+      file_(runtime, "sightings", [this] { return packed_sightings(); }),
+      neighbours_file_(runtime, "neighbours", [this] { return neighbours_met_; }),
+      neighbours_met_(is_new ? std::string(bytes_of(directory.self().id)) : neighbours_file_.read()) {
   for (const std::string saved = file_.read(); const Sighting& sighting : list_in<Sighting>(saved)) {
     sightings_[sighting.standing.member] = sighting;
   }
@@ -76,10 +81,44 @@ std::vector<dht::PeerInfo> Roll::registrars_of(const Sighting& member) const {
   return registrars;
 }
 
+Task<> Roll::await_routes() {
+  while (!directory_.has_routes()) {
+    co_await Sleep(runtime_.clock, kFirstLook, kFirstLook);
+  }
+}
+
 Task<> Roll::keep_passing_on() {
+  co_await await_routes();
   while (papers_.card().role == Role::hold) {
+    co_await meet_neighbours();
     co_await Sleep(runtime_.clock, kPassOnInterval, kSlackOfChores);
     co_await pass_on();
+  }
+}
+
+Task<> Roll::meet_neighbours() {
+  const dht::PeerId self = directory_.self().id;
+  std::vector<dht::PeerInfo> unmet = directory_.peers_near(dht::Key{static_cast<uint64_t>(self)}, kRegistrars + 1);
+  std::erase_if(unmet, [&](const dht::PeerInfo& peer) {
+    return peer.id == self || std::ranges::count(list_in<dht::PeerId>(neighbours_met_), peer.id) > 0;
+  });
+  if (unmet.empty() || neighbours_met_.empty() || directory_.peers().is_client()) {
+    co_return;
+  }
+  std::set<dht::PeerId> answered;
+  const std::vector<Sighting> theirs = co_await ask(std::move(unmet), &answered);
+  for (const Sighting& seen : theirs) {
+    if (std::ranges::count(registrars_of(seen), self, &dht::PeerInfo::id) > 0) {
+      keep_if_newer(seen);
+    }
+  }
+  forget_oldest();
+  for (const dht::PeerId id : answered) {
+    if (neighbours_met_.size() >= kMaxNeighboursMet * sizeof(id)) {
+      neighbours_met_.erase(0, sizeof(id));
+    }
+    append(neighbours_met_, id);
+    neighbours_file_.save_after(0s);
   }
 }
 
@@ -107,9 +146,7 @@ Task<> Roll::pass_on() {
 }
 
 Task<> Roll::keep_checking_in() {
-  while (!directory_.has_routes()) {
-    co_await Sleep(runtime_.clock, kFirstLook, kFirstLook);
-  }
+  co_await await_routes();
   wire::CheckIn request;
   request.set_card(std::string(bytes_of(papers_.lasting_card())));
   request.set_run_number(papers_.run_number());
@@ -134,10 +171,7 @@ bool Roll::take(const transport::Request& request) {
   const transport::Incarnation run = request.from.incarnation;
   if (!told.passed_on().empty() && role_of(run) == Role::hold) {
     for (const Sighting& seen : list_in<Sighting>(told.passed_on())) {
-      if (const auto known = sightings_.find(seen.standing.member);
-          known == sightings_.end() || known->second.seen < seen.seen) {
-        keep(seen);
-      }
+      keep_if_newer(seen);
     }
     forget_oldest();
     return true;
@@ -149,6 +183,13 @@ bool Roll::take(const transport::Request& request) {
   keep(sighting_of(*card, dht::PeerId{told.peer()}, request.from.address, told.holds(), runtime_.clock));
   forget_oldest();
   return true;
+}
+
+void Roll::keep_if_newer(const Sighting& seen) {
+  if (const auto known = sightings_.find(seen.standing.member);
+      known == sightings_.end() || known->second.seen < seen.seen) {
+    keep(seen);
+  }
 }
 
 void Roll::keep(const Sighting& seen) {

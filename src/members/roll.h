@@ -32,8 +32,9 @@ class Roll {
   static constexpr transport::Method kCheckIn{70, transport::Priority::background};
   static constexpr transport::Method kSightings{71, transport::Priority::write};
 
-  // Throws UnreadableFile.
-  Roll(Runtime& runtime, transport::Rpc& rpc, const dht::Directory& directory, const Papers& papers);
+  // A peer `is_new` if it has yet to join. Throws UnreadableFile.
+  Roll(Runtime& runtime, transport::Rpc& rpc, const dht::Directory& directory, const Papers& papers,
+       bool is_new = false);
 
   Sighting own_sighting() const;
   // The latest sighting of each card that these holders know, their own included. Silent holders are passed over, and
@@ -41,10 +42,16 @@ class Roll {
   Task<std::vector<Sighting>> ask(std::vector<dht::PeerInfo> holders, std::set<dht::PeerId>* answered = nullptr);
   // Sends each sighting to its registrars, if they have changed. It runs every few seconds, and a leaver calls it last.
   Task<> pass_on();
+  // The packed ids of this holder, and of its successors on the ring whose sightings it has fetched. Empty if it has
+  // not kept them since it joined.
+  const std::string& neighbours_met() const { return neighbours_met_; }
 
  private:
   std::vector<dht::PeerInfo> registrars_of(const Sighting& member) const;
   Task<> keep_passing_on();
+  Task<> meet_neighbours();
+  void keep_if_newer(const Sighting& seen);
+  Task<> await_routes();
   void keep(const Sighting& seen);
   void forget_oldest();
   Task<> keep_checking_in();
@@ -59,6 +66,8 @@ class Roll {
   // A digest of the runs that are known to have each.
   std::map<MemberId, uint64_t> passed_to_;
   KeptFile file_;
+  KeptFile neighbours_file_;
+  std::string neighbours_met_;
   TaskScope tasks_;
 };
 

@@ -7,6 +7,7 @@ namespace {
 
 constexpr size_t kSeconders = dht::kMinCopies - 1;
 constexpr size_t kAskedAtOnce = 8;
+constexpr size_t kOfAllAskedAtOnce = 64;
 constexpr Duration kPoll = 5ms;
 constexpr Duration kAskAgainAfter = 25ms;
 
@@ -63,6 +64,21 @@ Task<Support> find_seconders(Clock* clock, const dht::Directory* directory, Exch
     co_await Sleep(*clock, kPoll);
   }
   co_return Support::enough;
+}
+
+Task<size_t> count_dissenters(Clock* clock, const dht::Directory* directory, Exchange* exchange,
+                              std::set<dht::PeerId> holders) {
+  holders.erase(directory->self().id);
+  Canvass canvass{clock, exchange};
+  TaskScope asking;
+  for (auto next = holders.begin(); next != holders.end() || asking.size() > 0;) {
+    if (next == holders.end() || asking.size() >= kOfAllAskedAtOnce) {
+      co_await Sleep(*clock, kPoll);
+    } else if (const auto holder = directory->peer(*next++)) {
+      asking.spawn(canvass.ask(*holder));
+    }
+  }
+  co_return holders.size() - canvass.agreed.size();
 }
 
 }  // namespace mosaic::members

@@ -7,41 +7,85 @@
 #include "dht/directory/directory.h"
 
 namespace mosaic::members {
+namespace {
+
+// Far shorter than a recovery, which could hide the first lineage.
+constexpr Duration kPoll = 100ms;
+// Peers of version 0.5.0 name no lineage, and there may be no others.
+constexpr Duration kLongestAstray = 1min;
+
+// These two kinds end whatever they do not list, and their drafts knew only their own side.
+bool may_come_along(const wire::Order& order, const Ledger& ledger) {
+  return !order.has_stewards() && !(order.has_expulsion() && ledger.ends_any_sponsor(order.expulsion()));
+}
+
+}  // namespace
 
 Sources::Sources(Runtime& runtime, dht::Dht& dht, Papers& papers, std::vector<Address> contacts)
-    : runtime_(runtime), dht_(dht), papers_(papers), contacts_(std::move(contacts)), started_(runtime.clock.now()) {}
+    : runtime_(runtime),
+      dht_(dht),
+      papers_(papers),
+      contacts_(std::move(contacts)),
+      started_(runtime.clock.now()),
+      has_joined_(dht.lineage().root() != 0) {
+  joining_.spawn(await_joining());
+}
 
-uint64_t Sources::lineage_root() const { return next_root_.value_or(dht_.lineage().root()); }
+Task<> Sources::await_joining() {
+  for (follow_the_dht(); !has_joined_; follow_the_dht()) {
+    co_await Sleep(runtime_.clock, kPoll, kPoll);
+  }
+}
 
-bool Sources::heeds(Address peer, uint64_t its_root, bool has_same_key) {
+void Sources::follow_the_dht() {
+  const uint64_t root = dht_.lineage().root();
+  if (!has_joined_ && root != 0) {
+    const Time now = runtime_.clock.now();
+    astray_since_ = astray_since_.value_or(now);
+    has_joined_ =
+        papers_.lineage_root() == 0 || papers_.lineage_root() == root || now >= *astray_since_ + kLongestAstray;
+  }
+  if (has_joined_) {
+    papers_.note_joined(root);
+  }
+}
+
+uint64_t Sources::lineage_root() {
+  follow_the_dht();
+  return papers_.lineage_root();
+}
+
+bool Sources::heeds(Address peer, uint64_t its_root) {
   if (its_root == 0 || its_root == lineage_root()) {
     return true;
   }
-  if (lineage_root() == 0) {
-    // The side that it has just left may call before its contacts answer.
-    return is_contact(peer) || runtime_.clock.now() >= started_ + dht::Lineage::kTimeToMeetKin;
-  }
-  if (papers_.credentials().is_rejoining && is_contact(peer) && !next_root_) {
-    next_root_ = its_root;
-    if (!has_same_key) {
-      brought_along_ = papers_.forget_expulsions();
-    }
+  const dht::Lineage& own = dht_.lineage();
+  // The side that it has just left may call before its contacts answer.
+  const bool is_asked = is_contact(peer) || runtime_.clock.now() >= started_ + dht::Lineage::kTimeToMeetKin;
+  if (own.root() == its_root || (own.root() == 0 && is_asked)) {
+    papers_.change_sides(its_root);
     return true;
   }
+  if (own.root() == 0) {
+    return false;
+  }
+  is_parted_from_a_contact_ |= is_contact(peer) && !own.is_invited();
   // A guest passes nothing on, and needs a key even to be turned away.
-  return dht_.lineage().is_invited() || (papers_.card().role != Role::hold && !papers_.key());
+  return own.is_invited() || (papers_.card().role != Role::hold && !papers_.key());
 }
 
 void Sources::note_caught_up() {
   const Ledger& ledger = papers_.ledger();
-  for (const Order& order : std::exchange(brought_along_, {})) {
-    if (!ledger.ends_any_sponsor(order.text().expulsion())) {
-      papers_.add(order);
-    } else {
+  for (const std::string& bytes : papers_.take_brought_along()) {
+    const std::optional<Order> order = Order::parse(bytes);
+    if (order && may_come_along(order->text(), ledger)) {
+      papers_.add(*order);
+    }
+    if (order && !ledger.has(order->id())) {
       runtime_.log.warn(
-          fmt::format("an order of the past that this peer leaves would shut out members of the network that it joins, "
-                      "so it stays behind. The stewards can give it again: {:?}",
-                      fmt::format("{}", fmt::join(order.in_words(), " "))));
+          fmt::format("an order of the past that this peer leaves does not fit the members or stewards of the network "
+                      "that it joins, so it stays behind. The stewards can give it again: {:?}",
+                      fmt::format("{}", fmt::join(order->in_words(), " "))));
     }
   }
 }

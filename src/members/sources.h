@@ -17,10 +17,16 @@ class Sources {
   // `contacts` are those of the peer's invite.
   Sources(Runtime& runtime, dht::Dht& dht, Papers& papers, std::vector<Address> contacts);
 
+  // Notes in the papers which lineage their orders hold in, which a recovery changes.
+  void follow_the_dht();
   // Of the lineage whose orders this peer follows. Zero if it has none yet.
-  uint64_t lineage_root() const;
-  // Whether to take orders and keys from a peer of that lineage. One that rejoins changes sides here.
-  bool heeds(Address peer, uint64_t its_root, bool has_same_key);
+  uint64_t lineage_root();
+  // Whether to take orders and keys from a peer of that lineage. One that has yet to join any may change sides here.
+  bool heeds(Address peer, uint64_t its_root);
+  // It has just joined one lineage with the orders of another, and needs to hear from any peer of the first.
+  bool is_astray() const { return !has_joined_ && astray_since_; }
+  // A peer of its invite is of another lineage. If their keys differ, the DHT cannot tell.
+  bool is_parted_from_a_contact() const { return is_parted_from_a_contact_; }
   // Call it once this peer has the orders and the key of one that it heeds.
   void note_caught_up();
 
@@ -30,6 +36,7 @@ class Sources {
   bool believes(const Order& first, Address voucher);
 
  private:
+  Task<> await_joining();
   bool is_contact(Address peer) const { return std::ranges::count(contacts_, peer) > 0; }
   bool is_named_by_operator(const Order& first) const;
   bool do_most_vouch_for(const OrderId& first) const;
@@ -39,10 +46,12 @@ class Sources {
   Papers& papers_;
   const std::vector<Address> contacts_;
   const Time started_;
-  // The root that this run is rejoining, and the expulsions that it has brought along.
-  std::optional<uint64_t> next_root_;
-  std::vector<Order> brought_along_;
+  // Its orders are those of the DHT's lineage, and go with that through a recovery.
+  bool has_joined_;
+  std::optional<Time> astray_since_;
+  bool is_parted_from_a_contact_ = false;
   std::map<Address, OrderId> vouchers_;
+  TaskScope joining_;
 };
 
 }  // namespace mosaic::members

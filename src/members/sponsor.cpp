@@ -183,8 +183,15 @@ Task<search::Outcome<Admission>> redeem(Runtime* runtime, Ticket ticket, Seed se
     }
     // Anyone with the standing invite could offer other stewards, so the first ones must be the sponsor's.
     Papers papers(*runtime, {.seed = seed, .admission = *admission, .is_client = true});
-    if (!co_await fetch_orders(&lobby, &papers, sponsor) || bytes_of(papers.ledger().mandate()) != welcome.mandate()) {
+    const std::optional<Fetched> fetched = co_await fetch_orders(&lobby, &papers, sponsor);
+    if (fetched && fetched->doubt == Fetched::Doubt::other_lineage) {
+      co_return admission;  // The folder takes that side's orders if it rejoins.
+    }
+    if (!fetched || bytes_of(papers.ledger().mandate()) != welcome.mandate()) {
       continue;
+    }
+    if (papers.lineage_root() == 0) {
+      papers.change_sides(fetched->lineage_root);
     }
     if (!co_await papers.is_saved_by(runtime->clock.now() + (kTries * kCallTime))) {
       co_return Failure{Failure::Kind::busy, "cannot save the network's orders; is the disk full?"};

@@ -162,6 +162,7 @@ bool Warden::is_down(dht::PeerId peer) const {
 
 wire::Seats Warden::own_seats() const {
   wire::Seats seats;
+  tell_of_neighbours(dht_.directory(), roll_, seats);
   for (const dht::RangeStatus& held : dht_.status().ranges) {
     if (!held.outdated) {
       wire::Seats::Range& range = *seats.add_ranges();

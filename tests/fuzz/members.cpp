@@ -121,7 +121,7 @@ void offer_welcome(std::string_view bytes) {
 void read_files_and_check_in(std::string_view bytes) {
   simulated::World world(1);
   Runtime& runtime = world.add_host().runtime();
-  for (const char* name : {"orders", "tickets", "sightings"}) {
+  for (const char* name : {"orders", "tickets", "sightings", "neighbours"}) {
     world.run(runtime.disk.replace(name, std::string(bytes_of(hash64(bytes))).append(bytes)));
   }
   Papers papers(runtime, credentials());

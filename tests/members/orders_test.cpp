@@ -50,6 +50,23 @@ TEST_F(Orders, AnExpulsionEndsAnInviteAtASponsorThatIsCutOffWithAnotherHolder) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_admitted), "is_admitted");
 }
 
+TEST_F(Orders, TheStewardsAreNotChangedWhileSilentHoldersCouldHaveAcknowledgedOne) {
+  found(9);
+  cut_off({6, 7, 8});
+  give(peers[6], block_at(peers[6]));
+  world.run_for(1min);
+  const auto change = [this] {
+    return submit(peers[0], signed_by(naming_stewards(peers[0].ledger(), key_number(2)), {steward, key_number(2)}));
+  };
+  EXPECT_PRED_FORMAT2(IsSubstring, "3 holders do not answer", change());
+  cut_power(peers[6]);
+  cut_power(peers[7]);
+  world.fabric().heal();
+  world.run_for(2min);
+  EXPECT_EQ(change(), "");
+  EXPECT_EQ(peers[0].ledger().blocks().images.size(), 1);
+}
+
 TEST_F(Orders, ABlockThatALaterLiftingUndoesIsRefused) {
   found(3);
   Peer& peer = peers[0];

@@ -24,6 +24,15 @@ class Registrars : public Community {
     EXPECT_EQ(registrars.size(), Roll::kRegistrars);
     return registrars;
   }
+  // So many that some land among any three neighbours.
+  void add_holders() {
+    for (int count = 0; count < 20; ++count) {
+      Peer& newcomer = add();
+      newcomer.contacts = {other->host.address()};
+      start(newcomer);
+    }
+    settle();
+  }
 
   Peer* other = nullptr;
 };
@@ -35,6 +44,30 @@ TEST_F(Registrars, TheNetworkIsNotClosedWhileAllOfAMembersAreSilent) {
   ASSERT_FALSE(closing);
   EXPECT_PRED_FORMAT2(IsSubstring, "known only to holders that do not answer", closing.failure().message);
   expel(*other, {.drops_unknown = true});
+}
+
+TEST_F(Registrars, HoldersThatCameAfterTheyFellSilentDoNotStandInForThem) {
+  const std::vector<size_t> registrars = found_with_a_client();
+  for (const size_t number : registrars) {
+    cut_power(peers[number]);
+  }
+  world.run_for(2min);
+  add_holders();
+  for (Peer* asked : {other, &peers.back()}) {
+    const auto closing = world.run(asked->duties->draft({}));
+    ASSERT_FALSE(closing) << (asked == other ? "at an old holder" : "at a new one");
+    EXPECT_PRED_FORMAT2(IsSubstring, "known only to holders that do not answer", closing.failure().message);
+  }
+}
+
+TEST_F(Registrars, HoldersThatCameBeforeTheyFellSilentStandInForThem) {
+  const std::vector<size_t> registrars = found_with_a_client();
+  const CardId card = peers.back().papers->lasting_card().id();
+  add_holders();
+  cut_off(registrars);
+  world.run_for(2min);
+  expel(*other, {});
+  EXPECT_TRUE(other->ledger().keeps(card));
 }
 
 TEST_F(Registrars, AMemberThatIsOffIsKeptThoughAllOfItsOwnHaveLeft) {

@@ -1,4 +1,8 @@
-#include "dht/consensus/lineage.h"
+#include <gtest/gtest-spi.h>
+
+#include <numeric>
+
+#include "search/forks/rejoin.h"
 #include "tests/members/community.h"
 
 namespace mosaic::members {
@@ -56,14 +60,21 @@ class PartedLineages : public Community {
  protected:
   static constexpr size_t kLive = 7;
 
-  // It is cut off, recovers alone, and closes its side together with two newcomers.
-  Peer& part_and_close() {
-    found(kLive + 1);
-    const std::array newcomers{&add(), &add()};
-    cut_off({kLive, kLive + 1, kLive + 2});
+  void SetUp() override { found(kLive + 1); }
+
+  // It is cut off, with any peers that were added after it, and recovers alone.
+  Peer& part() {
+    std::vector<size_t> numbers(peers.size() - kLive);
+    std::iota(numbers.begin(), numbers.end(), kLive);
+    cut_off(numbers);
     world.run_for(30s);
-    Peer& lone = peers[kLive];
-    EXPECT_FALSE(world.run(lone.node->dht().force_recovery()).failure);
+    EXPECT_FALSE(world.run(peers[kLive].node->dht().force_recovery()).failure);
+    return peers[kLive];
+  }
+  // It then closes its side together with two newcomers.
+  Peer& part_and_close() {
+    const std::array newcomers{&add(), &add()};
+    Peer& lone = part();
     for (Peer* newcomer : newcomers) {
       newcomer->contacts = {lone.host.address()};
       start(*newcomer);
@@ -71,6 +82,25 @@ class PartedLineages : public Community {
     world.run_for(1min);
     expel(lone, {.drops_unknown = true});
     return lone;
+  }
+  void block(Peer& at, uint8_t image) { give(at, signed_by(blocking(at.ledger(), {{.tail = image}}), {steward})); }
+  // As `mosaic peer --rejoin` does. False if the folder is accepted as it is.
+  bool rejoin(Peer& peer, const Peer& contact) {
+    Runtime& runtime = peer.host.runtime();
+    cut_power(peer);
+    peer.contacts = {contact.host.address()};
+    start(peer);
+    if (!world.run(
+            search::begin_rejoining_if_refused(&runtime, &peer.node->rpc(), &peer.node->dht(), peer.contacts,
+                                               [&] { return peer.duties->sources().is_parted_from_a_contact(); }))) {
+      return false;
+    }
+    cut_power(peer);
+    std::optional<storage::DiskStore> store(std::in_place, runtime, storage::StoreOptions());
+    EXPECT_TRUE(world.run(search::finish_rejoining(&runtime, &*store, *search::lineage_being_left(runtime.disk))));
+    peer.host.power_cut([&store] { store.reset(); });
+    start(peer);
+    return true;
   }
   void expect_the_live_side_open() {
     world.run_for(2min);
@@ -90,15 +120,94 @@ TEST_F(PartedLineages, OrdersDoNotCross) {
 
 TEST_F(PartedLineages, APeerThatRejoinsBringsItsBlocksButNotItsClosing) {
   Peer& lone = part_and_close();
-  give(lone, signed_by(blocking(lone.ledger(), {{.tail = 1}}), {steward}));
-  cut_power(lone);
+  block(lone, 1);
   world.fabric().heal();
-  lone.credentials.is_rejoining = true;
-  start(lone);
+  ASSERT_TRUE(rejoin(lone, peers[0]));
   expect_the_live_side_open();
-  EXPECT_TRUE(lone.node->dht().lineage().is_refused_by_a_contact());
+  EXPECT_TRUE(asks(lone, peers[0]));
   EXPECT_EQ(lone.papers->digest(), peers[0].papers->digest());
   EXPECT_EQ(peers[0].ledger().blocks().images.size(), 1);
+}
+
+TEST_F(PartedLineages, AHolderThatHadNoNeedToRejoinStaysThoughItsContactPartsLater) {
+  ASSERT_FALSE(rejoin(peers[3], peers[kLive]));
+  Peer& lone = part_and_close();
+  world.fabric().heal();
+  world.run_for(10s);
+  EXPECT_FALSE(world.run(peers[3].member->exchange().agrees_with(lone.host.address())));
+  block(peers[0], 1);
+  expect_the_live_side_open();
+  EXPECT_EQ(peers[3].ledger().blocks().images.size(), 1);
+}
+
+TEST_F(PartedLineages, ANewcomerThatOneSideTurnedAwayBringsNothingToTheOther) {
+  Peer& lone = part_and_close();
+  block(lone, 1);
+  world.fabric().heal();
+  Peer& newcomer = add();
+  newcomer.contacts = {lone.host.address()};
+  start(newcomer);
+  world.run_for(20s);
+  ASSERT_TRUE(newcomer.fate);
+  cut_power(newcomer);
+  newcomer.contacts.clear();
+  start(newcomer);
+  expect_the_live_side_open();
+  EXPECT_FALSE(newcomer.fate);
+  EXPECT_TRUE(asks(newcomer, peers[0]));
+  EXPECT_TRUE(peers[0].ledger().blocks().images.empty());
+}
+
+// Open: journal/bugs/orders-cross-through-an-old-peer.md.
+TEST_F(PartedLineages, OrdersDoNotCrossThroughAPeerThatNamesNoLineage) {
+  cut_power(peers[3]);
+  peers[3].host.runtime().disk.remove(Papers::kFileName);
+  peers[3].is_stubborn = true;
+  start(peers[3]);
+  Peer& lone = part();
+  block(lone, 1);
+  world.fabric().heal();
+  ASSERT_TRUE(world.run(peers[3].member->exchange().agrees_with(lone.host.address())));
+  world.run(peers[0].member->exchange().agrees_with(peers[3].host.address()));
+  const bool has_crossed = !peers[0].ledger().blocks().images.empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_crossed), "has_crossed");
+}
+
+class PartedStewards : public PartedLineages {
+ protected:
+  Peer& part_with_another_steward() {
+    Peer& lone = part();
+    world.run_for(1s);
+    wire::Order change = naming_stewards(lone.ledger(), key_number(2));
+    change.mutable_stewards()->set_drops_unknown(true);
+    give(lone, signed_by(change, {steward, key_number(2)}));
+    block(peers[0], 1);
+    world.fabric().heal();
+    return lone;
+  }
+};
+
+TEST_F(PartedStewards, APeerThatRejoinsRevokesNoOrder) {
+  Peer& lone = part_with_another_steward();
+  ASSERT_TRUE(rejoin(lone, peers[0]));
+  world.run_for(1min);
+  EXPECT_EQ(peers[0].ledger().blocks().images.size(), 1);
+  EXPECT_EQ(lone.papers->digest(), peers[0].papers->digest());
+}
+
+TEST_F(PartedStewards, APeerRejoinsAClosedNetworkByANewInvite) {
+  Peer& lone = part_with_another_steward();
+  expel(peers[0], {});
+  cut_power(lone);
+  const auto admission = world.run(redeem_for(lone, ticket_from(peers[0], {})));
+  ASSERT_TRUE(admission);
+  lone.credentials.admission = *admission;
+  lone.credentials.network_secret.reset();
+  ASSERT_TRUE(rejoin(lone, peers[0]));
+  world.run_for(1min);
+  EXPECT_FALSE(lone.fate);
+  EXPECT_TRUE(asks(lone, peers[0]));
+  EXPECT_EQ(lone.ledger().blocks().images.size(), 1);
 }
 
 }  // namespace

@@ -13,7 +13,7 @@ from local_network import wait_for
 
 from .faults import on_own_lines, shell
 from .images import descriptors
-from .marks import needs_many_cores, needs_prompt_cores, open_bug, require, takes_minutes
+from .marks import needs_many_cores, needs_prompt_cores, require, takes_minutes
 from .peers import begin_founding, command, found, kill, ranges, running, settle, stop, succeeded, sure
 from .pictures import encoded, picture
 from .timing import each, meanwhile, until
@@ -70,7 +70,6 @@ def test_a_peer_that_stopped_long_ago_does_not_count_at_the_founding(site):
     assert until(lambda: founder.publish(descriptors(1), deadline_ms=2000).status == 200, 60)
 
 
-@open_bug("repeated-init-splits-the-stewards")
 def test_a_repeated_init_leaves_one_steward_after_the_key_was_put_away(site):
     founder, early, late = peers = site.new_peers(3)
     init = ("init", "--data", founder.data, "--listen", founder.address)

@@ -124,13 +124,16 @@ void order(const PeerOptions& peer, const Arguments& given, Json wish, const std
   }
 }
 
-Json expulsion_of(const Arguments& given) {
-  Json wish = {{"kind", "expel"}, {"invites", given.invites}, {"now", given.now}};
+Json with_consent(Json wish, const Arguments& given) {
   // A peer of version 0.5.0 refuses the field.
   if (given.drop_unknown) {
     wish["drop_unknown"] = true;
   }
   return wish;
+}
+
+Json expulsion_of(const Arguments& given) {
+  return with_consent({{"kind", "expel"}, {"invites", given.invites}, {"now", given.now}}, given);
 }
 
 void expel(const PeerOptions& peer, const Arguments& given) {
@@ -192,7 +195,7 @@ class Commands {
     add_offline(group, "key", "Print your public key as a steward, and make one if you have none",
                 [](const Arguments& given) { return own_steward_key(given.steward) + "\n"; });
     CLI::App& set = as_order(add(group, "set", "Replace the stewards", [](auto& peer, const Arguments& given) {
-      Json wish = {{"kind", "stewards"}, {"keys", given.keys}};
+      Json wish = with_consent({{"kind", "stewards"}, {"keys", given.keys}}, given);
       if (given.need) {
         wish["need"] = *given.need;
       }
@@ -200,6 +203,8 @@ class Commands {
     }));
     set.add_option("KEY", given_->keys, "From each one's `mosaic steward key`")->required();
     set.add_option("--need", given_->need, "How many must sign an order (default: just over half)")->type_name("K");
+    set.add_flag("--drop-unknown", given_->drop_unknown,
+                 "Go on though orders that only silent holders have are revoked");
     as_order(add(group, "sponsor", "Let the peer invite without a steward", [](auto& peer, auto& given) {
       order(peer, given, {{"kind", "sponsor"}}, "The peer may now invite.");
     }));

@@ -120,6 +120,7 @@ std::optional<members::Expellees> read_wish(Wish wish, members::Duties& duties, 
     stewards.set_keys(pack_set(wish.take_list("keys", from_hex<members::PublicKey>)));
     stewards.set_need(wish.take<uint32_t>("need", (stewards.keys().size() / sizeof(members::PublicKey) / 2) + 1));
     stewards.set_upheld(duties.ledger().orders_of_this_term());
+    stewards.set_drops_unknown(wish.take<bool>("drop_unknown"));
   } else if (kind == "sponsor") {
     order.set_sponsor(std::string(bytes_of(duties.member().papers().card())));
   } else if (kind == "expel") {

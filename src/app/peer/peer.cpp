@@ -326,7 +326,6 @@ std::optional<NextRun> run_once(PeerSettings settings, bool stands_by, Router& r
   }
   members::Credentials credentials = membership.credentials(options.dht.client_only);
   credentials.first_steward = settings.first_steward;
-  credentials.is_rejoining = settings.rejoin;
   members::Papers papers(runtime, credentials);
   if (papers.card().role != members::Role::hold && !options.dht.client_only) {
     return NextRun{.is_guest = true};
@@ -438,7 +437,7 @@ std::optional<NextRun> run_once(PeerSettings settings, bool stands_by, Router& r
     runtime.log.info("public searches at http://" + public_server->address().text());
   }
   tasks.spawn(watch_joining(&runtime, &node, &saver));
-  RefusalWatch refusal_watch(process, node, options.dht.contacts, settings.rejoin);
+  RefusalWatch refusal_watch(process, node, duties.sources(), options.dht.contacts, settings.rejoin);
   runtime.log.info(fmt::format("peer at {} (UDP), web page at http://{}, token in {}, version {}",
                                options.address.text(), server.address().text(), settings.token_file.string(),
                                options.dht.release.name));

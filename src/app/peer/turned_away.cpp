@@ -7,16 +7,18 @@
 
 namespace mosaic::app {
 
-RefusalWatch::RefusalWatch(real::Process& process, search::Node& node, std::vector<Address> contacts, bool may_rejoin)
+RefusalWatch::RefusalWatch(real::Process& process, search::Node& node, const members::Sources& sources,
+                           std::vector<Address> contacts, bool may_rejoin)
     : process_(process), node_(node) {
-  tasks_.spawn(watch(std::move(contacts), may_rejoin));
+  tasks_.spawn(watch(&sources, std::move(contacts), may_rejoin));
 }
 
-Task<> RefusalWatch::watch(std::vector<Address> contacts, bool may_rejoin) {
+Task<> RefusalWatch::watch(const members::Sources* sources, std::vector<Address> contacts, bool may_rejoin) {
   Runtime& runtime = process_.runtime();
   if (may_rejoin) {
     has_begun_rejoining_ =
-        co_await search::begin_rejoining_if_refused(&runtime, &node_.rpc(), &node_.dht(), std::move(contacts));
+        co_await search::begin_rejoining_if_refused(&runtime, &node_.rpc(), &node_.dht(), std::move(contacts),
+                                                    [sources] { return sources->is_parted_from_a_contact(); });
   }
   while (!has_begun_rejoining_ && !node_.dht().lineage().is_outcast() && !node_.dht().gate().why_ended()) {
     co_await Sleep(runtime.clock, 1s, kSlackOfChores);

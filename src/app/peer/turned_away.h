@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "members/sources.h"
 #include "runtime/real/process.h"
 #include "search/node.h"
 
@@ -12,13 +13,14 @@ namespace mosaic::app {
 // invite's network has refused.
 class RefusalWatch {
  public:
-  RefusalWatch(real::Process& process, search::Node& node, std::vector<Address> contacts, bool may_rejoin);
+  RefusalWatch(real::Process& process, search::Node& node, const members::Sources& sources,
+               std::vector<Address> contacts, bool may_rejoin);
 
   // The peer should then start again.
   bool has_begun_rejoining() const { return has_begun_rejoining_; }
 
  private:
-  Task<> watch(std::vector<Address> contacts, bool may_rejoin);
+  Task<> watch(const members::Sources* sources, std::vector<Address> contacts, bool may_rejoin);
 
   real::Process& process_;
   search::Node& node_;

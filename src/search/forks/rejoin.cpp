@@ -59,7 +59,7 @@ std::optional<dht::Key> first_key(storage::DiskStore& store) {
 }  // namespace
 
 Task<bool> begin_rejoining_if_refused(Runtime* runtime, transport::Rpc* rpc, dht::Dht* dht,
-                                      std::vector<Address> contacts) {
+                                      std::vector<Address> contacts, std::function<bool()> is_parted) {
   for (const dht::Lineage& lineage = dht->lineage();;) {
     std::vector<Task<bool>> knocks;
     std::ranges::transform(contacts, std::back_inserter(knocks), [rpc](Address one) { return accepts(rpc, one); });
@@ -68,7 +68,7 @@ Task<bool> begin_rejoining_if_refused(Runtime* runtime, transport::Rpc* rpc, dht
       runtime->log.info("a peer of the invite accepts this folder, so it keeps its data");
       co_return false;
     }
-    const bool is_refused = lineage.is_refused_by_a_contact() || lineage.is_outcast();
+    const bool is_refused = lineage.is_refused_by_a_contact() || lineage.is_outcast() || is_parted();
     if (is_refused && co_await runtime->disk.replace(kMarkFile, std::string(bytes_of(mark_for(*dht))))) {
       co_return true;
     }

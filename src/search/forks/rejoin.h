@@ -3,6 +3,7 @@
 // that ran a recovery alone.
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "dht/dht.h"
@@ -11,9 +12,11 @@
 namespace mosaic::search {
 
 // Knocks at the invite's `contacts`. False as soon as one accepts the folder. True once they have turned it away, or it
-// is an outcast, and the folder is marked as rejoining: then stop the node.
-Task<bool> begin_rejoining_if_refused(Runtime* runtime, transport::Rpc* rpc, dht::Dht* dht,
-                                      std::vector<Address> contacts);
+// is an outcast, and the folder is marked as rejoining: then stop the node. `is_parted` tells of a contact that is
+// of another lineage and cannot say so here, since it has another key.
+Task<bool> begin_rejoining_if_refused(
+    Runtime* runtime, transport::Rpc* rpc, dht::Dht* dht, std::vector<Address> contacts,
+    std::function<bool()> is_parted = [] { return false; });
 
 // Its digest, if the folder is so marked. No node may then run on it, since a part of the store may be gone.
 std::optional<uint32_t> lineage_being_left(Disk& disk);
