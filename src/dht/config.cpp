@@ -231,6 +231,10 @@ wire::Config to_wire(const Config& config) {
   out.set_unanimous(config.unanimous);
   out.set_split_in(config.split_in);
   out.set_halves_take_turns(config.halves_take_turns);
+  for (const auto& [one, other] : config.never_together) {
+    out.add_never_together(static_cast<uint64_t>(one));
+    out.add_never_together(static_cast<uint64_t>(other));
+  }
   for (const PeerId peer : config.steady_peers) {
     out.add_steady_peers(static_cast<uint64_t>(peer));
   }
@@ -265,6 +269,9 @@ Config from_wire(const wire::Config& config) {
     for (const wire::Peer& peer : set.peers()) {
       added.push_back(from_wire(peer));
     }
+  }
+  for (int i = 0; i + 1 < config.never_together_size(); i += 2) {
+    out.never_together.emplace_back(PeerId{config.never_together(i)}, PeerId{config.never_together(i + 1)});
   }
   for (const uint64_t peer : config.steady_peers()) {
     out.steady_peers.push_back(PeerId{peer});

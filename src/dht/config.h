@@ -82,9 +82,11 @@ struct Config {
   Epoch split_in = 0;
   // In that epoch the upper half's serving holders are the lower half's, with the first moved to the end.
   bool halves_take_turns = false;
-  // One peer for each machine that stays up, from the epoch whose members were on the most such machines. Empty while
-  // those are fewer than three. A peer stays here though it is gone, since it may only be cut off.
+  // One peer for each machine that stays up, of those that have run with two others. Empty unless three of them have
+  // run together. A peer stays here though it is gone, since it may only be cut off.
   std::vector<PeerId> steady_peers;
+  // Pairs of those that may be one machine under two labels. Sorted, and the lower id is first in each.
+  std::vector<std::pair<PeerId, PeerId>> never_together;
   // A release without floors stored it, so the next epoch counts the machines of the past too.
   bool predates_floor = false;
   // Drawn by the range's last forced recovery, or zero. Copies of different rebuilds may have forked.

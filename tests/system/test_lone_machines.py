@@ -47,7 +47,7 @@ def test_a_machine_that_is_cut_off_answers_searches_and_saves_nothing(site):
     assert until(lambda: saves(large[0], 101), 30)
 
 
-@takes_minutes(2)
+@takes_minutes(3)
 def test_one_start_with_the_option_lets_the_last_machine_go_on(site):
     peers = site.found(["large"] * 5 + ["b", "c"])
     first, small = peers[0], peers[5:]
@@ -60,7 +60,14 @@ def test_one_start_with_the_option_lets_the_last_machine_go_on(site):
     start(small)
     settle(peers)
     kill(small)
-    assert not until(lambda: saves(first, 2), 20), "the option has outlasted its run"
+    assert not until(lambda: saves(first, 2), 20), "the floor has not returned"
+    # Three machines end the option in any run, so only a start without them shows whether it is remembered.
+    assert until(lambda: OPTION in advice(first), 30)
+    first.stop()
+    first.start()
+    wait_for(lambda: all(statuses([first])), "the restarted peer")
+    assert not until(lambda: saves(peers[1], 3), 20), "the option has outlasted its run"
+    assert until(lambda: OPTION in advice(first), 30)
 
 
 @takes_minutes(1)

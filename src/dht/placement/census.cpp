@@ -35,13 +35,18 @@ bool Census::misses_a_machine(const Config& config) const {
     return false;
   }
   const PeerTable& peers = context_.directory.peers();
+  const auto is_alive = [&](PeerId id) {
+    const PeerRow* row = peers.find(id);
+    return row != nullptr && row->alive();
+  };
+  const auto are_alive = [&](const auto& pair) { return is_alive(pair.first) && is_alive(pair.second); };
   std::set<uint32_t> listed;
   for (const PeerId id : config.steady_peers) {
     if (const PeerRow* row = peers.find(id); row != nullptr && row->alive()) {
       listed.insert(row->info.machine);
     }
   }
-  return listed.size() < peers.steady_machine_count();
+  return listed.size() < peers.steady_machine_count() || std::ranges::any_of(config.never_together, are_alive);
 }
 
 Task<> Census::call_steady_machines() {

@@ -23,6 +23,7 @@ class Census {
 
  private:
   // Whether a machine that stays up is listed as alive, and is missing from the range's steady peers.
+  // Or two are alive that the range has never seen together.
   bool misses_a_machine(const Config& config) const;
   Task<> call_steady_machines();
 

@@ -537,7 +537,9 @@ std::optional<Config> ConfigDraft::finish() const {
   Config next = current_;
   next.members.clear();
   next.extra_holders = extra_holders_;
-  next.steady_peers = floor_.steady_peers(current_, peers_if(&Slot::answers));
+  SteadyPeers steady = floor_.steady_peers(current_, peers_if(&Slot::answers));
+  next.steady_peers = std::move(steady.ids);
+  next.never_together = std::move(steady.never_together);
   next.predates_floor = false;
   const std::vector<bool> votes = choose_voters(next.needs_two_machines());
   next.unanimous = must_be_unanimous(votes);

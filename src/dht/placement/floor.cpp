@@ -6,6 +6,7 @@
 
 #include "dht/common_wire.h"
 #include "dht/directory/address_book.h"
+#include "dht/placement/shape.h"
 
 namespace mosaic::dht {
 namespace {
@@ -32,6 +33,29 @@ std::vector<PeerInfo> one_for_each_steady_machine(std::vector<PeerInfo> runs) {
   std::set<uint32_t> machines;
   std::erase_if(runs, [&](const PeerInfo& run) { return run.is_part_time || !machines.insert(run.machine).second; });
   return runs;
+}
+
+std::pair<PeerId, PeerId> pair_of(PeerId one, PeerId other) { return std::minmax(one, other); }
+
+bool have_met(const SteadyPeers& known, PeerId one, PeerId other) {
+  return one != other && std::ranges::count(known.never_together, pair_of(one, other)) == 0;
+}
+
+bool three_have_met(const SteadyPeers& known) {
+  static_assert(kMachinesToSpareOne == 3);
+  for (const PeerId first : known.ids) {
+    for (const PeerId second : known.ids) {
+      const auto has_met_both = [&](PeerId id) { return have_met(known, id, first) && have_met(known, id, second); };
+      if (have_met(known, first, second) && std::ranges::any_of(known.ids, has_met_both)) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+size_t count_among(const std::vector<PeerId>& ids, const std::pair<PeerId, PeerId>& pair) {
+  return std::ranges::count(ids, pair.first) + std::ranges::count(ids, pair.second);
 }
 
 }  // namespace
@@ -82,51 +106,77 @@ std::vector<PeerInfo> FloorEvidence::absentees(const Config& current, const std:
   return absent;
 }
 
-std::vector<PeerId> FloorEvidence::steady_peers(const Config& current, const std::vector<PeerInfo>& present) const {
+SteadyPeers FloorEvidence::steady_peers(const Config& current, const std::vector<PeerInfo>& present) const {
   std::vector<PeerInfo> counted = present;
   if (current.predates_floor) {
     std::ranges::copy(absentees(current, present), std::back_inserter(counted));
   }
-  return allows_one_machine_ ? std::vector<PeerId>() : updated(current.steady_peers, counted);
+  return allows_one_machine_ ? SteadyPeers() : updated(SteadyPeers::of(current), counted);
 }
 
 // As a rule only those count that answer together, because a machine may come back from a reboot under another label.
 // And only a peer's own word takes its machine off the list, because silence may be a partition.
-std::vector<PeerId> FloorEvidence::updated(std::vector<PeerId> known, const std::vector<PeerInfo>& present) const {
+SteadyPeers FloorEvidence::updated(SteadyPeers known, const std::vector<PeerInfo>& present) const {
   const auto says_part_time = [&](PeerId id) {
     const auto run = std::ranges::find(present, id, &PeerInfo::id);
     const PeerRow* row = row_of(id);
     return run != present.end() ? run->is_part_time : row != nullptr && row->alive() && row->is_part_time();
   };
   add_machines(census_, known);
-  std::erase_if(known, says_part_time);
+  std::erase_if(known.ids, says_part_time);
   add_machines(present, known);
-  return known.size() < kMachinesToSpareOne ? std::vector<PeerId>() : known;
+  // No census keeps a full list's pairs up to date, so all of its machines are taken to have met.
+  std::erase_if(known.never_together, [&](const auto& pair) {
+    return known.ids.size() >= kMostSteadyPeers || count_among(known.ids, pair) < 2;
+  });
+  std::ranges::sort(known.never_together);
+  return three_have_met(known) ? known : SteadyPeers();
 }
 
-void FloorEvidence::add_machines(const std::vector<PeerInfo>& together, std::vector<PeerId>& known) const {
+void FloorEvidence::add_machines(const std::vector<PeerInfo>& together, SteadyPeers& known) const {
   if (!earn_a_floor(together)) {
     return;
   }
+  std::vector<PeerId> met;
   for (const PeerInfo& run : one_for_each_steady_machine(together)) {
-    // A listed peer keeps its place while it runs, so that the list seldom changes.
-    std::optional<PeerId> kept;
-    std::erase_if(known, [&](PeerId id) {
-      const auto answer = std::ranges::find(together, id, &PeerInfo::id);
-      const bool has_answered = answer != together.end();
-      const PeerRow* row = row_of(id);
-      if (has_answered ? answer->machine != run.machine : row == nullptr || row->info.machine != run.machine) {
-        return false;
-      }
-      if (!kept && (has_answered || row->alive())) {
-        kept = id;
-      }
-      return kept != id;
-    });
-    if (!kept && known.size() < kMostSteadyPeers) {
-      known.push_back(run.id);
-    }
+    met.push_back(add_machine(run, together, known));
   }
+  std::erase_if(known.never_together, [&](const auto& pair) { return count_among(met, pair) >= 2; });
+}
+
+PeerId FloorEvidence::add_machine(const PeerInfo& run, const std::vector<PeerInfo>& together,
+                                  SteadyPeers& known) const {
+  const auto is_running = [&](PeerId id) {
+    const PeerRow* row = row_of(id);
+    return includes(together, id) || (row != nullptr && row->alive());
+  };
+  std::vector<PeerId> mates;
+  std::vector<PeerId> others;
+  std::ranges::partition_copy(known.ids, std::back_inserter(mates), std::back_inserter(others), [&](PeerId id) {
+    const auto answer = std::ranges::find(together, id, &PeerInfo::id);
+    const PeerRow* row = row_of(id);
+    return answer != together.end() ? answer->machine == run.machine
+                                    : row != nullptr && row->info.machine == run.machine;
+  });
+  // A listed peer keeps its place while it runs, so that the list seldom changes.
+  const auto kept = std::ranges::find_if(mates, is_running);
+  const PeerId chosen = kept != mates.end() ? *kept : run.id;
+
+  // It has met whoever its machine has met. A new machine has met those that run now.
+  std::erase_if(others, [&](PeerId other) {
+    return mates.empty() ? is_running(other)
+                         : std::ranges::any_of(mates, [&](PeerId mate) { return have_met(known, mate, other); });
+  });
+  std::erase_if(known.never_together, [&](const auto& pair) { return count_among(mates, pair) > 0; });
+  for (const PeerId stranger : others) {
+    known.never_together.push_back(pair_of(chosen, stranger));
+  }
+
+  std::erase_if(known.ids, [&](PeerId id) { return id != chosen && std::ranges::count(mates, id) > 0; });
+  if (kept == mates.end() && known.ids.size() < kMostSteadyPeers) {
+    known.ids.push_back(chosen);
+  }
+  return chosen;
 }
 
 }  // namespace mosaic::dht

@@ -13,6 +13,15 @@ inline constexpr size_t kMostSteadyPeers = kVoters;
 // Whether these runs, which have answered together, are on three machines that stay up.
 bool earn_a_floor(const std::vector<PeerInfo>& together);
 
+// Config::steady_peers and Config::never_together.
+struct SteadyPeers {
+  std::vector<PeerId> ids;
+  std::vector<std::pair<PeerId, PeerId>> never_together;
+
+  static SteadyPeers of(const Config& config) { return {config.steady_peers, config.never_together}; }
+  bool operator==(const SteadyPeers&) const = default;
+};
+
 // What a range's members and other peers have said that bears on its floor. See Config::needs_two_machines.
 class FloorEvidence {
  public:
@@ -21,15 +30,17 @@ class FloorEvidence {
   FloorEvidence(const PeerTable& peers, std::vector<PeerInfo> census) : peers_(&peers), census_(std::move(census)) {}
 
   void hear(const wire::SurveyReply& reply);
-  // Config::steady_peers for the epoch after `current`. `present` are the runs that have answered for it.
-  std::vector<PeerId> steady_peers(const Config& current, const std::vector<PeerInfo>& present) const;
+  // For the epoch after `current`. `present` are the runs that have answered for it.
+  SteadyPeers steady_peers(const Config& current, const std::vector<PeerInfo>& present) const;
   // The same for any list, whatever an operator allows.
-  std::vector<PeerId> updated(std::vector<PeerId> known, const std::vector<PeerInfo>& present) const;
+  SteadyPeers updated(SteadyPeers known, const std::vector<PeerInfo>& present) const;
 
  private:
   const PeerRow* row_of(PeerId id) const { return peers_ == nullptr ? nullptr : peers_->find(id); }
   // If the runs earn a floor, `known` comes to have one peer for each of their machines.
-  void add_machines(const std::vector<PeerInfo>& together, std::vector<PeerId>& known) const;
+  void add_machines(const std::vector<PeerInfo>& together, SteadyPeers& known) const;
+  // For one of them. Returns the peer that stands for its machine, or would if there were room.
+  PeerId add_machine(const PeerInfo& run, const std::vector<PeerInfo>& together, SteadyPeers& known) const;
   // Peers that the network has had and that are not `present`, each labelled with the machine that it may be on.
   std::vector<PeerInfo> absentees(const Config& current, const std::vector<PeerInfo>& present) const;
 

@@ -77,7 +77,7 @@ Time Situation::due_as_first_holder(const Tries& tries) const {
   if ((next.is_confined() && network.machines > 1) || std::ranges::any_of(places(config().members.size()), returns)) {
     return Time::min();
   }
-  const bool floor_changes = floor.updated(config().steady_peers, {}) != config().steady_peers;
+  const bool floor_changes = floor.updated(SteadyPeers::of(config()), {}) != SteadyPeers::of(config());
   if (floor_changes || std::ranges::any_of(places(config().members.size()), is_overdue)) {
     return std::min(tries.next_routine, tries.rest_until + kPauseWhenOverdue);
   }

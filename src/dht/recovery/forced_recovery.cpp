@@ -230,6 +230,7 @@ Config ForcedRecovery::rebuild(const Config& config, Era era, const Muster::Find
   // An operator who recovers on one machine has chosen to go on there.
   if (distinct(findings.present, &PeerInfo::machine) > 1) {
     next.steady_peers = config.steady_peers;
+    next.never_together = config.never_together;
     next.predates_floor = config.predates_floor;
   }
   wire::Configs rebuilt;

@@ -194,6 +194,57 @@ TEST_F(Floor, AMachineCountsOnceThoughAllItsPeersAreReplaced) {
   EXPECT_EQ(writes_saved(network), kRanges);
 }
 
+// Machine "D" takes the place of "B", and has never run with it.
+void replace_second_machine(TestNetwork& network) {
+  switch_off(network, "B");
+  network.add_on("D");
+  network.world.run_for(30s);
+}
+
+size_t writes_saved_alone_after_waking(TestNetwork& network, TestPeer& laptop) {
+  restart_as_part_time(laptop);
+  network.world.run_for(30s);
+  switch_off(network, "BCD");
+  return writes_saved(network);
+}
+
+TEST_F(Floor, AServerCountsOnceThoughItReturnsWithAnotherFolderAndLabel) {
+  replace_second_machine(network);
+  EXPECT_EQ(writes_saved_alone_after_waking(network, c), kRanges);
+}
+
+TEST_F(Floor, AServerAndItsSuccessorBothCountOnceTheyHaveRunTogether) {
+  replace_second_machine(network);
+  b.start();
+  network.world.run_for(15s);
+  switch_off(network, "B");
+  EXPECT_EQ(writes_saved_alone_after_waking(network, c), 0);
+}
+
+TEST_F(Floor, ALaptopThatSucceedsAThirdServerDoesNotTakeBackItsPart) {
+  ASSERT_EQ(network.world.run(leave(b)), std::nullopt);
+  replace_second_machine(network);
+  EXPECT_EQ(writes_saved_alone_after_waking(network, network.peers.back()), 0);
+}
+
+// An open bug: journal/bugs/laptops-fill-the-floors-list.md
+TEST(SettingTheFloor, AThirdServerCountsThoughLaptopsHaveFilledTheList) {
+  TestNetwork network(machines("AAAAABLMNOP"));
+  network.world.run_for(30s);
+  network.add_on("C");
+  network.world.run_for(30s);
+  switch_off(network, "C");
+  for (TestPeer& laptop : network.peers | std::views::drop(6) | std::views::take(5)) {
+    restart_as_part_time(laptop);
+    network.world.run_for(30s);
+  }
+  for (const std::string& machine : machines("LMNOPB")) {
+    switch_off(network, machine);
+  }
+  const size_t saved_alone = writes_saved(network);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(saved_alone, 0), "saved_alone");
+}
+
 TEST_F(Floor, AMachineThatTurnsOutToBePartTimeTakesBackWhatItSet) {
   bool has_slept = false;
   b.options.is_part_time = [&] { return has_slept; };
@@ -416,7 +467,7 @@ TEST(UpgradingToTheFloor, ALargeNetworkOnOneHostGetsNoneThoughSomePeersStartLate
   }
   FloorEvidence evidence;
   evidence.hear(reply);
-  EXPECT_TRUE(evidence.steady_peers(stored, stored.peers(Role::witness)).empty());
+  EXPECT_TRUE(evidence.steady_peers(stored, stored.peers(Role::witness)).ids.empty());
 }
 
 TEST(UpgradingToTheFloor, SoItDoesIfTheOthersNeedARecovery) {
