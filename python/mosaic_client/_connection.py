@@ -31,6 +31,7 @@ _TIMEOUT_S = 120
 _WRITE_TIME_S = 12
 # A picture also needs time to arrive.
 _USUAL_LINE_BYTES_A_SECOND = 1_000_000
+_QUICKEST_FAILOVER_S = 0.9
 
 
 @dataclass(frozen=True)
@@ -41,6 +42,7 @@ class _Response:
     retry_after_s: float
     run: str
     """That of the peer's clock. A proxy's own answers have none."""
+    time_at_peer_s: float
 
 
 class _PeerClocks:
@@ -85,12 +87,21 @@ def _response_of(response: http.client.HTTPResponse) -> _Response:
     except ValueError:
         fields = None
     retry_after = response.getheader("Retry-After", "")
+    took_ms = response.getheader("Mosaic-Took", "")
     return _Response(
         response.status,
         fields if isinstance(fields, dict) else None,
         int(retry_after) if retry_after.isdecimal() else 1,
         response.getheader("Mosaic-Clock", "").partition(".")[0],
+        int(took_ms) / 1000 if took_ms.isdecimal() else 0,
     )
+
+
+def _may_have_failed_over(method: str, not_after: str, response: _Response, taken_s: float) -> bool:
+    """A balancer repeats an idempotent request at another peer if the first is silent. That one may yet get it."""
+    suits_another_peer = any(not limit.startswith(response.run) for limit in not_after.split(","))
+    was_held_up = taken_s - response.time_at_peer_s >= _QUICKEST_FAILOVER_S
+    return method in ("DELETE", "PUT") and suits_another_peer and was_held_up
 
 
 def _is_write(method: str, path: str) -> bool:
@@ -206,9 +217,11 @@ class Connection:
 
     def _write_until(self, limit: float, not_after: str, method: str, target: str, body: bytes) -> _Response:
         may_be_under_way = False
+        began = time.monotonic()
         try:
             response = self._send(method, target, body, {"Mosaic-Not-After": not_after} if not_after else {})
-            may_be_under_way = not response.run
+            taken_s = time.monotonic() - began
+            may_be_under_way = not response.run or _may_have_failed_over(method, not_after, response, taken_s)
             return response
         except OSError as error:
             may_be_under_way = not isinstance(error, ConnectionRefusedError)

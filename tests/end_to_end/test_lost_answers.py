@@ -4,6 +4,7 @@ import json
 import socket
 import subprocess
 import threading
+import time
 
 import numpy as np
 import pytest
@@ -60,6 +61,29 @@ def test_a_write_that_a_proxy_passes_on_late_overrides_nothing(peer, client, new
                 Client(url, peer.token).remove(image_id)
     client.publish(descriptors, name="kept", title="Later")
     assert held[0].send_to(peer)[0] == 503
+    assert [listing.title for listing in client.get(image_id)] == ["Later"]
+
+
+@pytest.mark.parametrize("by", ["command", "python"])
+def test_a_removal_that_a_balancer_has_repeated_overrides_nothing(network, client, new_descriptors, by):
+    first, second = network.peers[:2]
+    descriptors = new_descriptors()
+    image_id = client.publish(descriptors)
+    held = []
+
+    def fail_over(request):
+        if request.is_write() and not held:
+            held.append(request)
+            time.sleep(1)
+        return request.send_to(second if held else first)
+
+    with proxying(fail_over) as url:
+        if by == "command":
+            mosaic("remove", image_id, "--peer", url, token=first.token)
+        else:
+            Client(url, first.token).remove(image_id)
+    client.publish(descriptors, title="Later")
+    assert held[0].send_to(first)[0] == 503
     assert [listing.title for listing in client.get(image_id)] == ["Later"]
 
 

@@ -4,6 +4,7 @@ import http.client
 import os
 import signal
 import time
+from contextlib import closing
 from hashlib import blake2b
 from unittest.mock import ANY
 
@@ -52,6 +53,14 @@ def test_a_limit_counts_only_at_the_peer_that_it_was_made_for(apis, descriptors)
     for limit, status in [("soon", 400), (other, 503), (f"{other}, {own}", 200)]:
         got, clock = answer(send(apis[0], "DELETE", path, {"Mosaic-Not-After": limit}))
         assert (got, clock.split(".")[0]) == (status, own.split(".")[0])
+
+
+def test_the_answer_to_a_write_says_how_long_the_peer_had_it(api, descriptors):
+    path = f"/v1/images/{api.publish(descriptors)}"
+    began = time.monotonic()
+    with closing(send(api, "DELETE", path)) as connection:
+        took_ms = int(connection.getresponse().getheader("Mosaic-Took"))
+    assert 0 <= took_ms <= 1000 * (time.monotonic() - began) + 100
 
 
 def test_a_publisher_learns_what_it_has_listed_and_removed(api, descriptors):

@@ -78,6 +78,20 @@ def test_a_write_that_a_proxy_passes_on_late_overrides_nothing(page, network, pa
     assert saved_titles(network, pair[0]) == ["Old"]
 
 
+def test_a_removal_that_a_balancer_has_repeated_overrides_nothing(page, pair):
+    spoil_writes(
+        page,
+        """if (count === 1) {
+             window.late = () => realFetch(url, {...options, signal: null});
+             await new Promise((resolve) => setTimeout(resolve, 1000));
+             return Response.json({error: "busy"}, {status: 503, headers: {"Mosaic-Clock": "0123456789abcdef.0"}});
+           }""",
+    )
+    remove_by_page(page, pair[0])
+    page.until_it_says(f"Removed {pair[0]}.")
+    assert page.browser.execute_script("return late().then((response) => response.status)") == 503
+
+
 def test_files_that_failed_stay_listed_through_another_batch_and_a_reload(page, tmp_path):
     spoil_writes(page, "if (count === 1) return busy();")
     page.enter_token()

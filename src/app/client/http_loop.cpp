@@ -12,6 +12,7 @@
 #include <boost/beast/http/read.hpp>
 #include <boost/beast/http/string_body.hpp>
 #include <cctype>
+#include <charconv>
 #include <stdexcept>
 #include <unordered_map>
 #include <vector>
@@ -77,9 +78,13 @@ Task<ClientResponse> exchange_over(Layer& connection, std::string_view head, std
                              .body = error.message()};
   }
   auto& response = parser.get();
+  const std::string_view took = response["Mosaic-Took"];
+  uint32_t took_ms = 0;
+  std::from_chars(took.data(), took.data() + took.size(), took_ms);
   co_return ClientResponse{.status = static_cast<int>(response.result_int()),
                            .has_retry_after = response.count(beast::http::field::retry_after) > 0,
                            .clock = std::string(response["Mosaic-Clock"]),
+                           .time_at_peer = std::chrono::milliseconds(took_ms),
                            .has_open_end = !parser.content_length() && !parser.chunked(),
                            .body = std::move(response.body())};
 }

@@ -62,6 +62,8 @@ struct ClientResponse {
   bool has_retry_after = false;
   // The Mosaic-Clock header, which a proxy's own answers lack.
   std::string clock;
+  // The Mosaic-Took header, or zero.
+  std::chrono::milliseconds time_at_peer{};
   // A kept connection broke, so this answers a second copy. The peer may have acted on the first, or may yet.
   bool was_sent_twice = false;
   // Only the end of the connection ended the body, so it may be cut off.

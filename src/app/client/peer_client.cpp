@@ -18,6 +18,7 @@ namespace {
 
 constexpr auto kFirstPause = 100ms;
 constexpr auto kLongestPause = 2000ms;
+constexpr auto kQuickestFailover = 900ms;
 
 bool is_ordered_write(const ClientRequest& request) {
   const auto is_target = [&](std::string_view route) { return request.target.starts_with(route); };
@@ -29,6 +30,14 @@ bool is_ordered_write(const ClientRequest& request) {
 bool was_for_other_clocks(const ClientRequest& request, const ClientResponse& response) {
   return response.busy() && !request.not_after.empty() &&
          request.not_after.find(PeerClocks::run_of(response.clock)) == std::string::npos;
+}
+
+// A balancer repeats an idempotent request at another peer if the first is silent. That one may yet get it.
+bool may_have_failed_over(const ClientRequest& request, const ClientResponse& response, SteadyClock::duration taken) {
+  const bool suits_another_peer = request.not_after.find(',') != std::string::npos ||
+                                  PeerClocks::run_of(request.not_after) != PeerClocks::run_of(response.clock);
+  return (request.method == "DELETE" || request.method == "PUT") && suits_another_peer &&
+         taken - response.time_at_peer >= kQuickestFailover;
 }
 
 const ClientRequest& clock_request() {
@@ -104,7 +113,9 @@ ClientResponse PeerClient::write_by_known_clocks(ClientRequest& request) {
     write_time_ = std::min<SteadyClock::duration>(2 * (SteadyClock::now() - began), request.timeout);
   }
   const bool may_be_under_way =
-      response.was_sent_twice || (response.clock.empty() && response.failure != ClientResponse::Failure::not_connected);
+      response.was_sent_twice ||
+      (response.clock.empty() ? response.failure != ClientResponse::Failure::not_connected
+                              : may_have_failed_over(request, response, SteadyClock::now() - began));
   if (may_be_under_way && !request.not_after.empty()) {
     std::this_thread::sleep_until(limit);
   }

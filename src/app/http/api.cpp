@@ -319,7 +319,11 @@ Task<HttpResponse> Api::answer(HttpRequest request) {
     --in_flight;
   }
   HttpResponse response = outcome ? std::move(*outcome) : HttpResponse::of(outcome.failure());
-  site_.request_times[{route.method, route.path}].add(response.status, site_.runtime.clock.now() - arrived);
+  const Duration took = site_.runtime.clock.now() - arrived;
+  site_.request_times[{route.method, route.path}].add(response.status, took);
+  if (route.changes_something()) {
+    response.headers += fmt::format("Mosaic-Took: {}\r\n", took / 1ms);
+  }
   if (response.afterwards) {
     co_await finish_requests();
   }

@@ -56,7 +56,7 @@ struct HttpResponse {
   // Takes the place of `body`, for one that is large and goes to many.
   std::shared_ptr<const std::string> shared_body;
   // Further header lines, each ending in CRLF.
-  std::string_view headers;
+  std::string headers;
   // Ends the peer, once the response has been sent or could not be.
   std::function<void()> afterwards;
 

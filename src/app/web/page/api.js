@@ -18,6 +18,7 @@ const SLOW_LINE_BYTES_A_MS = 50;
 // How long a write may at first take to get its place in the order. It is also the wait after one that got no answer.
 const WRITE_MS = 12_000;
 const USUAL_LINE_BYTES_A_MS = 1000;
+const QUICKEST_FAILOVER_MS = 900;
 const MAX_FILE_BYTES = 256 * 1024 * 1024;
 
 export const token = {
@@ -77,12 +78,26 @@ async function learnClocks(signal) {
 }
 
 async function writeWithin(milliseconds, method, path, options, repeats = MOST_RUNS) {
-  const limit = performance.now() + milliseconds;
+  const began = performance.now();
+  const limit = began + milliseconds;
   const header = notAfter(limit);
   let isForOtherClocks = false;
-  const onClock = (run) => (isForOtherClocks = header && run && !header.includes(run));
+  let mayHaveFailedOver = false;
+  const onClock = (run, msAtPeer) => {
+    if (!header || !run) return;
+    isForOtherClocks = !header.includes(run);
+    // A balancer repeats an idempotent request at another peer if the first is silent. That one may yet get it.
+    const wasHeldUp = performance.now() - began - msAtPeer >= QUICKEST_FAILOVER_MS;
+    mayHaveFailedOver = ["DELETE", "PUT"].includes(method) && wasHeldUp && (isForOtherClocks || header.includes(","));
+  };
+  const waitOutLimit = () => {
+    unsettledUntil = Math.max(unsettledUntil, limit);
+    doubtClock();
+    return settled(options.signal);
+  };
   try {
-    const answer = await request(method, path, { ...options, onClock, headers: header ? { "Mosaic-Not-After": header } : {} });
+    const sending = request(method, path, { ...options, onClock, headers: header ? { "Mosaic-Not-After": header } : {} });
+    const answer = await sending.finally(() => mayHaveFailedOver && waitOutLimit());
     // A proxy may answer with JSON of its own, and give an id to the request.
     if (answer?.saved !== true) throw unanswered("unreachable");
     return answer;
@@ -91,11 +106,7 @@ async function writeWithin(milliseconds, method, path, options, repeats = MOST_R
     if (error.code === "busy" && isForOtherClocks && repeats > 0 && (await learnClocks(options.signal))) {
       return writeWithin(milliseconds, method, path, options, repeats - 1);
     }
-    if (header && error.mayBeUnderWay) {
-      unsettledUntil = Math.max(unsettledUntil, limit);
-      doubtClock();
-      await settled(options.signal);
-    }
+    if (header && error.mayBeUnderWay) await waitOutLimit();
     throw error;
   }
 }
@@ -120,7 +131,7 @@ export async function request(method, path, { query = {}, file, signal, secret =
   try {
     response = await fetch(`v1/${path}?${new URLSearchParams(query)}`, { method, headers, body: file, signal: ending.signal });
     const run = noteClock(response);
-    onClock?.(run);
+    onClock?.(run, Number(response.headers.get("Mosaic-Took")));
     answer = await response.json();
   } catch {
     if (ending.signal.aborted) throw unanswered(signal?.aborted ? "stopped" : "timeout");
