@@ -1,6 +1,7 @@
 #include "search/records/guard.h"
 
 #include <algorithm>
+#include <map>
 
 #include "search/records/catalogue_entry.h"
 #include "search/records/records.pb.h"
@@ -92,10 +93,39 @@ bool is_beneath_anothers_tombstone(const Arrival& arrival) {
   return tombstone && tombstone->has_only_after() && parse_rank(tombstone->only_after()).version != arrival.version;
 }
 
+bool carries_all(const StoredListing& stored, const std::string& packed_tombstones) {
+  std::map<dht::Key, dht::Version> carried;
+  const dht::Batch own = dht::Batch::parse(stored.replaces).value_or(dht::Batch());
+  for (const dht::Entry& tombstone : own) {
+    carried.emplace(tombstone.key, tombstone.version);
+  }
+  const dht::Batch wanted = dht::Batch::parse(packed_tombstones).value_or(dht::Batch());
+  bool has_all = true;
+  for (const dht::Entry& tombstone : wanted) {
+    has_all &= carried[tombstone.key] >= tombstone.version;
+  }
+  return has_all;
+}
+
+// Its writer would go on to send tombstones that no live listing carries, so nobody could finish or disarm them.
+bool would_strand_tombstones(const Arrival& arrival) {
+  if (arrival.statement.replaces().empty()) {
+    return false;
+  }
+  if (const StoredListing* stored = live_listing(arrival.record, arrival.slot)) {
+    const bool is_winner = stored->turn.claim > dht::Version{arrival.statement.claim()};
+    return stored->version > arrival.version && !is_winner && !carries_all(*stored, arrival.statement.replaces());
+  }
+  const ImageId id = arrival.record.id;
+  return std::max(arrival.store.version_of(id.key, layout::slot_name(layout::kListingKind, id, arrival.slot)),
+                  arrival.store.version_of(id.key, layout::tombstone_name(id, arrival.slot.publisher))) >
+         arrival.version;
+}
+
 std::optional<Objection> object_to_sealed(const Arrival& arrival) {
   const ImageId id = arrival.record.id;
   const StoredListing* stored = live_listing(arrival.record, arrival.slot);
-  bool sealed = is_beneath_anothers_tombstone(arrival);
+  bool sealed = is_beneath_anothers_tombstone(arrival) || would_strand_tombstones(arrival);
   arrival.store.scan_prefix(id.key, layout::slot_name(layout::kSealKind, id, arrival.slot), [&](const auto& seal) {
     sealed |= arrival.version < seal.version;
     return true;

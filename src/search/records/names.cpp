@@ -97,7 +97,7 @@ Legacy legacy_of(std::map<ImageId, OwnListing> listings, ImageId heir) {
   std::multimap<size_t, Label, std::greater<>> labels_by_texts;
   for (const auto& [id, listing] : listings) {
     if (id != heir) {
-      legacy.live.insert(id);
+      legacy.live.emplace(id, listing.version);
       legacy.emptied_at = std::max(legacy.emptied_at, listing.emptied_at);
       if (!legacy.is_replaced(id, listing.version)) {
         labels_by_texts.emplace(count_texts(listing.label), listing.label);
@@ -223,6 +223,56 @@ Task<dht::WriteResult> Names::end(std::string name, Namesakes namesakes, NewTomb
     left.erase(left.begin(), std::ranges::next(left.begin(), kTombstonesAtOnce, left.end()));
   }
   co_return result;
+}
+
+Task<Names::Finality> Names::outrank_earlier_epochs(std::string name, std::map<ImageId, dht::Version> ended,
+                                                    NewTombstone tombstone, Time deadline) {
+  Finality least = Finality::final;
+  while (!ended.empty() && least != Finality::failed) {
+    std::vector<Task<Finality>> tasks;
+    for (; !ended.empty() && tasks.size() < kTombstonesAtOnce; ended.erase(ended.begin())) {
+      tasks.push_back(
+          outrank_earlier_epochs_of(name, ended.begin()->first, ended.begin()->second, tombstone, deadline));
+    }
+    const std::vector<Finality> results = co_await when_all(clock_, std::move(tasks));
+    least = std::min(least, std::ranges::min(results));
+  }
+  co_return least;
+}
+
+Task<Names::Finality> Names::outrank_earlier_epochs_of(std::string name, ImageId id, dht::Version ended,
+                                                       NewTombstone tombstone, Time deadline) {
+  const std::optional<dht::Version> present = co_await dht_.take_version(id.key, deadline);
+  if (!present) {
+    co_return Finality::failed;
+  }
+  const dht::Version epoch_began{uint64_t{dht::epoch_of(*present)} << dht::kTicketBits};
+  if (ended >= epoch_began) {
+    co_return Finality::final;
+  }
+  Namesakes earlier;
+  earlier.versions.emplace(id, epoch_began);
+  // No listing has this rank, so it ends none that the first holder has or will take.
+  tombstone.only_after = Rank();
+  for (;;) {
+    const dht::WriteResult result = co_await end(name, earlier, tombstone, {.deadline = deadline});
+    if (result.refusals.empty()) {
+      co_return is_saved(result) ? Finality::final : Finality::failed;
+    }
+    const Objection objection = Objection::parse(result.refusals.front().reason);
+    switch (objection.kind) {
+      case Objection::Kind::stamp_too_low:
+        tombstone.stamp = just_after(objection.stamp);
+        break;
+      case Objection::Kind::listing_differs:
+        co_return Finality::some_are_live;
+      // A removal is saved in the epoch of its version.
+      case Objection::Kind::removed:
+        co_return Finality::final;
+      default:
+        co_return Finality::failed;
+    }
+  }
 }
 
 Task<std::optional<Legacy>> Names::read_legacy(std::string name, Namesakes namesakes, ImageId heir,

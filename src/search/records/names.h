@@ -5,7 +5,6 @@
 #include <cstddef>
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 
 #include "dht/dht.h"
@@ -50,8 +49,8 @@ struct Namesakes {
 struct Legacy {
   // From the listings that no other has replaced already. The one with most texts goes first.
   Label label;
-  // Those of the namesakes that are live.
-  std::set<ImageId> live;
+  // Those of the namesakes that are live, with the versions that were read.
+  std::map<ImageId, dht::Version> live;
   // The latest that any of them has.
   dht::Version emptied_at = dht::Version::none;
   // Their tombstones must have a later one.
@@ -100,10 +99,17 @@ class Names {
                                           Time deadline);
   // Ends these listings, and spares any that their images have been given since. It stops at the first refusals.
   Task<dht::WriteResult> end(std::string name, Namesakes namesakes, NewTombstone tombstone, dht::WriteOptions options);
+  // A deposed first holder may alone have an edit that `end` missed. So where these versions are of an earlier epoch,
+  // it puts a tombstone above all such epochs, unless the listing is live again. REQUIRES: `end` has saved theirs.
+  enum class Finality : uint8_t { failed, some_are_live, final };
+  Task<Finality> outrank_earlier_epochs(std::string name, std::map<ImageId, dht::Version> ended, NewTombstone tombstone,
+                                        Time deadline);
   // Those that `end` would send first: all of them, unless there are hundreds.
   dht::Batch first_tombstones(const std::string& name, const Namesakes& namesakes, const NewTombstone& tombstone) const;
 
  private:
+  Task<Finality> outrank_earlier_epochs_of(std::string name, ImageId id, dht::Version ended, NewTombstone tombstone,
+                                           Time deadline);
   // The image's listing of that name, with no version if none is live. Writes up to `last` that it lacks are refused.
   // Either way, its stamp is the latest that the publisher has in the record.
   Task<std::optional<OwnListing>> read_last(std::string name, ImageId id, dht::Version last, LostListing listed,

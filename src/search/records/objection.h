@@ -25,9 +25,8 @@ struct Objection {
     below_fence = 'f',
     // The listing is not the one that the writer amended. Amend this one, and take a new version.
     listing_differs = 'l',
-    // A replacement has taken over the listing's texts without this write, or the removal of another version has
-    // overtaken
-    // it. Take a new version.
+    // A replacement has taken over the listing's texts without this write. Or it was overtaken, by the removal of
+    // another version, or while it carries tombstones. Take a new version.
     sealed = 'x',
     // The listing was removed, and the writer asked not to bring it back.
     removed = 'r',

@@ -114,7 +114,12 @@ bool PublishJob::leaves_no_trace_on(const Winner& winner) const {
       winner.id == record.id &&
       (brought_detail > winner.listing.turn.brought_detail ||
        (!record.thumbnail.empty() && !winner.listing.turn.brought_thumbnail && !label.thumbnail_withdrawn));
-  return !adds_to_image && handed_on == label &&
+  // Of another image, its turn would have ended the listing from which the winner has kept these parts.
+  const Label::Texts kept_texts =
+      winner.listing.turn.left_out & edit.left_out() & ~winner.listing.inherited & ~label.empty_texts();
+  const bool kept_thumbnail = winner.listing.has_thumbnail && !winner.listing.turn.brought_thumbnail;
+  const bool ends_kept_parts = winner.id != record.id && (kept_texts.any() || kept_thumbnail);
+  return !adds_to_image && !ends_kept_parts && handed_on == label &&
          edit.withdraws_thumbnail.value_or(label.thumbnail_withdrawn) == label.thumbnail_withdrawn;
 }
 

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <iterator>
+#include <ranges>
 
 #include "dht/directory/directory.h"
 #include "search/records/filing_choice.h"
@@ -195,7 +197,7 @@ Task<Outcome<Published>> Publisher::save_all(PublishJob* job) {
     if (!co_await save_postings_and_catalogue_entry(job, *version)) {
       co_return not_saved("the image's postings");
     }
-    replaced.merge(job->legacy.live);
+    std::ranges::copy(job->legacy.live | std::views::keys, std::inserter(replaced, replaced.end()));
     const Outcome<bool> has_hit = co_await end_replaced(job);
     if (!has_hit) {
       co_return has_hit.failure();
@@ -241,8 +243,19 @@ Task<Outcome<bool>> Publisher::end_replaced(PublishJob* job) {
   // A client that has given up may have removed the new image since. The record's first holder knows, and finishes.
   const dht::WriteOptions while_awaited{.deadline = job->limit.deadline, .is_wanted = job->limit.is_awaited};
   const std::string& name = job->edit.name;
-  const dht::WriteResult result =
-      co_await names_.end(name, job->replaced, {.stamp = job->stamp, .claim = job->claim}, while_awaited);
+  const NewTombstone tombstone{.stamp = job->stamp, .claim = job->claim};
+  dht::WriteResult result = co_await names_.end(name, job->replaced, tombstone, while_awaited);
+  if (is_saved(result)) {
+    const Names::Finality finality =
+        co_await names_.outrank_earlier_epochs(name, job->legacy.live, tombstone, job->limit.deadline);
+    if (finality == Names::Finality::failed) {
+      co_return not_all_ended();
+    }
+    // Their first holders tell a later publish from an edit that has just turned up.
+    if (finality == Names::Finality::some_are_live) {
+      result = co_await names_.end(name, job->replaced, tombstone, while_awaited);
+    }
+  }
   for (const dht::Refusal& refused : result.refusals) {
     const Objection objection = Objection::parse(refused.reason);
     if (objection.spared_from == job->record.id.key) {

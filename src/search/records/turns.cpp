@@ -83,6 +83,11 @@ Task<bool> Turns::read_legacy(PublishJob* job, Namesakes namesakes) {
     co_return false;
   }
   job->legacy = std::move(*legacy);
+  // It takes over from these, so it must end them, even if they were written after the intents were read.
+  for (const auto& [image, read] : job->legacy.live) {
+    dht::Version& last = job->replaced.versions.at(image);
+    last = std::max(last, read);
+  }
   job->replaced_earlier = {};
   for (const auto& [image, tombstone] : job->legacy.replaced_at) {
     if (image != job->record.id && namesakes.versions.contains(image) && !job->replaced.versions.contains(image)) {

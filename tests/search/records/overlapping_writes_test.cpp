@@ -478,5 +478,51 @@ TEST_F(OverlappingWrites, AReplacementThatGoesRoundAgainKeepsTheEditsOfItsNewLis
   EXPECT_GT(edited, 0);
 }
 
+TEST_F(OverlappingWrites, AReplacementEndsTheRepublishWhoseTextsItTakes) {
+  for_every_overlap([&](const Race& race) {
+    const vision::Features rescan = new_image();
+    const ListingEdit texts{.name = name, .title = "second", .rights = "second"};
+    const Acknowledged both = race(replacing(rescan, {.name = name}), publishing(image, texts));
+    EXPECT_TRUE(both.first && both.second);
+    EXPECT_EQ(labels_of({id_of(rescan)}).at(0).title, network.read(id).live() ? "old" : "second");
+  });
+}
+
+TEST_F(OverlappingWrites, NoReplacementGivesWayToOneThatKeepsATextWhichItWouldHaveEnded) {
+  for_every_overlap([&](const Race& race) {
+    const vision::Features rescan = new_image();
+    const Acknowledged both =
+        race(replacing(rescan, {.name = name}),
+             in_turn(publishing(rescan, {.name = name, .title = "new"}), replacing(image, {.name = name})));
+    EXPECT_TRUE(both.first && both.second);
+    const std::vector<Label> labels = labels_of({id, id_of(rescan)});
+    ASSERT_EQ(labels.size(), 1);
+    EXPECT_TRUE(labels[0].title == "new" || !network.read(id).live());
+  });
+}
+
+// Backing out disarms only the tombstones of a live listing.
+TEST_F(OverlappingWrites, AReplacementEndsNothingForAListingThatWasNeverLive) {
+  for (const bool gives_name : {false, true}) {
+    size_t ended = 0;
+    for_every_overlap([&](const Race& race) {
+      const vision::Features rescan = new_image();
+      const ImageId old_scan = std::exchange(id, id_of(rescan));
+      bool was_live = false;
+      world.fabric().set_filter([&, holder = network.holders_of(id)[0]](Address, Address, std::string_view) {
+        was_live = was_live || network.stored_at(holder, id).has_live_listing();
+        return true;
+      });
+      race(replacing(rescan, {.name = name}), removing(gives_name ? std::optional(name) : std::nullopt));
+      world.fabric().set_filter([](Address, Address, std::string_view) { return true; });
+      if (!network.read(old_scan).live()) {
+        ++ended;
+        EXPECT_TRUE(was_live);
+      }
+    });
+    EXPECT_GT(ended, 0);
+  }
+}
+
 }  // namespace
 }  // namespace mosaic::search

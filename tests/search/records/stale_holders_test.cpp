@@ -1,6 +1,7 @@
 // A record's first holder is cut off in some way, and goes on judging writes by its own copy.
 #include "dht/context.h"
 #include "dht/routing_methods.h"
+#include "search/records/write_failures.h"
 #include "tests/search/records/record_network.h"
 #include "transport/cipher.h"
 #include "transport/frame.h"
@@ -171,6 +172,26 @@ TEST_F(StaleHolder, DiesWithAWriteThatIsThenNotMadeAgainOverALaterEdit) {
   world.host(kOurs).clock().resume();
   ASSERT_TRUE(world.run_until([&] { return published.has_value(); }));
   EXPECT_EQ(network.read(id).listings.at(0).label.title, "second");
+}
+
+TEST_F(StaleHolder, UndoesNoAcknowledgedReplacementWithAnEditThatOnlyItHas) {
+  ASSERT_TRUE(network.publish(kOurs, image, {.name = "a"}));
+  const dht::Version old = network.stored_at(first, id).listings.at(0).version;
+  ASSERT_TRUE(network.publish(kOurs, image, {.name = "copy"}));
+  const dht::Version edited = *world.run(network.node(kOurs).dht().take_version(id.key, network.in(10s, kOurs)));
+  cut_off();
+  dht::Batch edit;
+  add_listing(edit, PublisherKey(RecordNetwork::kOurKey), NewRecord::of(image), edited,
+              {.label = {.name = "a", .title = "edited"}, .amends = old, .origin = old});
+  ASSERT_TRUE(network.node(first).store().apply(edit));
+  ASSERT_TRUE(network.replace(kOurs, made_up_image(2), {.name = "a"}));
+  mend();
+  // As that holder passes it on.
+  ASSERT_TRUE(is_saved(world.run(network.node(kOurs).dht().write(edit, {.deadline = network.in(10s, kOurs)}))));
+  world.run_for(3 * RecordNetwork::kTidyTime);
+  const Record record = network.read(id);
+  ASSERT_EQ(record.listings.size(), 1);
+  EXPECT_EQ(record.listings[0].label.name, "copy");
 }
 
 }  // namespace
