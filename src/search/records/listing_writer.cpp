@@ -208,6 +208,7 @@ dht::Batch ListingWriter::sign(PublishJob& job, dht::Version version, std::optio
   listing.stamp = overtaken_at.value_or(listing.stamp);
   listing.withdrawal_stamp = std::min(listing.withdrawal_stamp, listing.stamp);
   listing.replaces = tombstones_of(job);
+  listing.replaced_keys = job.stored.replaced_keys;
   dht::Batch statements;
   add_listing(statements, key_, job.record, version, listing);
 

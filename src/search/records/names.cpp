@@ -60,10 +60,11 @@ std::map<ImageId, dht::Version> catch_up(ImageId id, std::map<ImageId, OwnListin
       take_over_edits(successor, old, tombstone.version);
     }
   }
-  // A merge has dropped its tombstones, so only ranks tell which listings were there before it, and were edited since.
+  // A merge has dropped its tombstones, so only ranks tell which of those that it replaced were edited since.
   if (successor.replaces.empty() && successor.inherited.any()) {
     for (auto& [old_id, old] : listings) {
-      if (old.published < successor.published && successor.published < old.rank && old.edits != Edits()) {
+      if (std::ranges::count(successor.replaced_keys, static_cast<uint64_t>(old_id.key)) > 0 &&
+          old.published < successor.published && successor.published < old.rank && old.edits != Edits()) {
         predecessors.emplace(old_id, dht::Version::none);
         take_over_edits(successor, old, dht::Version::none);
       }

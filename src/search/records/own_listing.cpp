@@ -11,6 +11,7 @@ wire::OwnListing encode_own_listing(const OwnListing& listing) {
   encoded.set_done(listing.done);
   encoded.set_has_thumbnail(listing.has_thumbnail);
   encoded.set_replaces(listing.replaces.bytes());
+  encoded.mutable_replaced_keys()->Add(listing.replaced_keys.begin(), listing.replaced_keys.end());
   encoded.set_inherited(static_cast<uint32_t>(listing.inherited.to_ulong()));
   encoded.set_origin(static_cast<uint64_t>(listing.origin));
   if (listing.published != Rank()) {
@@ -33,6 +34,7 @@ OwnListing parse_own_listing(const wire::OwnListing& encoded, Label label) {
           .done = encoded.done(),
           .has_thumbnail = encoded.has_thumbnail(),
           .replaces = dht::Batch::parse(encoded.replaces()).value_or(dht::Batch()),
+          .replaced_keys = {encoded.replaced_keys().begin(), encoded.replaced_keys().end()},
           .inherited = encoded.inherited(),
           .origin = dht::Version{encoded.origin()},
           .published = parse_rank(encoded.published()),

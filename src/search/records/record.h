@@ -141,6 +141,8 @@ struct OwnListing {
   // A read gives the rest only for the name that was asked for.
   // The tombstones of the listings that it replaces. A read gives only their names and versions.
   dht::Batch replaces;
+  // What a merge has kept of them.
+  std::vector<uint64_t> replaced_keys;
   // The texts that it only took over from those.
   Label::Texts inherited;
   // The version at which it was first published, before any amendment.

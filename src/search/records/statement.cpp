@@ -10,6 +10,8 @@ namespace {
 
 // The texts and the withdrawal.
 constexpr int kEditableParts = Label::kTexts.size() + 1;
+// They also go into the catalogue.
+constexpr int kMostReplacedKeys = 16;
 
 std::string signed_bytes(const dht::Entry& entry, const wire::Statement& statement) {
   std::string bytes;
@@ -42,6 +44,18 @@ uint32_t edited_parts_of(const wire::Statement& listing) {
     parts |= listing.edited_at(part) != 0 ? 1U << part : 0;
   }
   return parts;
+}
+
+void keep_replaced_keys(const wire::Statement& listing, wire::Statement& kept) {
+  const dht::Batch tombstones = dht::Batch::parse(listing.replaces()).value_or(dht::Batch());
+  if (tombstones.empty()) {
+    *kept.mutable_replaced_keys() = listing.replaced_keys();
+  }
+  for (const dht::Entry& tombstone : tombstones) {
+    if (kept.replaced_keys_size() < kMostReplacedKeys) {
+      kept.add_replaced_keys(static_cast<uint64_t>(tombstone.key));
+    }
+  }
 }
 
 }  // namespace
@@ -120,6 +134,9 @@ wire::Statement portable(const wire::Statement& statement, dht::Version stored_a
   kept.set_withdrawn_by_merge(statement.withdrawn_by_merge());
   kept.set_past(statement.past());
   kept.set_inherited(statement.inherited());
+  if (statement.inherited() != 0) {
+    keep_replaced_keys(statement, kept);
+  }
   kept.set_edited_parts(edited_parts_of(statement));
   kept.set_carried(statement.carried());
   return kept;
@@ -157,6 +174,7 @@ void add_listing(dht::Batch& batch, const PublisherKey& key, const NewRecord& re
   statement.set_geometry(static_cast<uint64_t>(geometry.tag()));
   statement.set_detail(geometry.detail());
   statement.set_replaces(listing.replaces.bytes());
+  statement.mutable_replaced_keys()->Add(listing.replaced_keys.begin(), listing.replaced_keys.end());
   statement.set_inherited(static_cast<uint32_t>(listing.inherited.to_ulong()));
   statement.set_claim(static_cast<uint64_t>(listing.turn.claim));
   statement.set_left_out(static_cast<uint32_t>(listing.turn.left_out.to_ulong()));

@@ -35,6 +35,8 @@ struct NewListing {
   bool frees_shared_thumbnail = false;
   // Tombstones for whoever finishes the publish to send, since no other peer could sign them.
   dht::Batch replaces;
+  // What a merge has kept of earlier ones.
+  std::vector<uint64_t> replaced_keys;
   // The texts that it only took over from those listings.
   Label::Texts inherited;
   Turn turn;

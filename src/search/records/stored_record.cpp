@@ -35,6 +35,7 @@ void describe_live(wire::Statement statement, StoredListing& listing) {
   listing.publisher = std::move(*statement.mutable_publisher());
   listing.encoded_label = shown_label(statement);
   listing.replaces = std::move(*statement.mutable_replaces());
+  listing.replaced_keys.assign(statement.replaced_keys().begin(), statement.replaced_keys().end());
   listing.inherited = statement.inherited();
   listing.origin = statement.origin() != 0 ? dht::Version{statement.origin()} : listing.version;
   listing.published = published_rank_of(statement, listing.version);
@@ -287,6 +288,7 @@ OwnListing StoredRecord::as_own(storage::DiskStore& store, const StoredListing& 
           .has_thumbnail =
               listing.thumbnail ? listing.thumbnail != layout::tag_of("") : !read_thumbnail(store, listing).empty(),
           .replaces = dht::Batch::parse(listing.replaces).value_or(dht::Batch()),
+          .replaced_keys = listing.replaced_keys,
           .inherited = listing.inherited,
           .origin = listing.origin,
           .published = listing.published,

@@ -35,6 +35,8 @@ struct StoredListing {
   std::optional<layout::Tag> thumbnail;
   // The packed tombstones of the listings that it replaces.
   std::string replaces;
+  // What a merge has kept of them.
+  std::vector<uint64_t> replaced_keys;
   // The texts that it only took over from those.
   Label::Texts inherited;
   // The version at which it was first published, before any amendment.

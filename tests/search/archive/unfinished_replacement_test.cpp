@@ -81,5 +81,19 @@ TEST_F(UnfinishedReplacement, IsNotUndoneByAMergeOnceItHasBeenRepeated) {
   EXPECT_EQ(network.texts(kOld), Texts());
 }
 
+TEST(SparedNamesake, KeepsItsTextsThroughAMergeAndAReplacement) {
+  BackedUpNetwork network(1);
+  network.add(1, {.name = "a", .title = "spared"});
+  network.add(2, {.name = "a", .title = "replaced"});
+  const std::set<ImageId> only{id_of(picture(2))};
+  Publisher& publisher = network.node(kOurs).publisher();
+  ASSERT_TRUE(network.world.run(publisher.replace(picture(3), {.name = "a"}, network.soon(), only)));
+  network.edit(1, {.name = "a", .url = "edited"});
+  BackedUpNetwork fresh(2);
+  fresh.restore(network.back_up());
+  ASSERT_TRUE(fresh.replace(kOurs, picture(1), {.name = "a"}));
+  EXPECT_EQ(fresh.texts(1), Texts({"a=spared"}));
+}
+
 }  // namespace
 }  // namespace mosaic::search
