@@ -9,3 +9,5 @@
 **Cost.** One more turn in such a race.
 
 **Test.** `OverlappingWrites.NoReplacementGivesWayToOneThatKeepsATextWhichItWouldHaveEnded`.
+
+B may now remain with the old title, as when the loser comes last. A loser with `unless_removed` that needs a turn is `busy`. Random bursts without faults had 13 `busy` losers in 2,447 bursts, against 6 in 2,913 in an earlier run under another load.
