@@ -6,11 +6,11 @@
 
 **Cause.** What four candidates share was taken for a caption, however large, once another candidate matched elsewhere. Its weight was cut to 1.2, which scores 0.16, and so faint a result is dropped.
 
-**Fix.** An overlay must weigh less than 15% of the query, and less than what the other candidate matches. No weight is cut. An image that rests on an overlay is `similar` with its whole weight, and so stays in the answer.
+**First fix,** since [replaced](captions-made-false-copies.md). An overlay must weigh less than 15% of the query, and less than what the other candidate matches. No weight is cut. An image that rests on an overlay is `similar` with its whole weight, and so stays in the answer.
 
 **Not taken.** Keeping large captions. A caption of 220 descriptors beside an original of 80 looks exactly like four copies of 220 beside a logo of 80. The manual promises that a score does not depend on other images, so the copies win.
 
-**Cost.** The test of captions had one of 220 descriptors, and now has one of 40. On [photographs](../reading-the-crowd.md#measurements) with a two-line caption or a small logo, nothing changed.
+**Cost.** The test of captions had one of 220 descriptors, and was given one of 40, which hid what that broke. On [photographs](../reading-the-crowd.md#measurements) with a two-line caption or a small logo, nothing changed.
 With a logo over a quarter of the picture, which 40 others carried, the original came first for 98 of 100 bare queries, and for all 100 before. It was always in the answer, and 6 had a false copy either way.
 
-**Test.** `VerdictsTest.AnImageWithTheRestOfTheQueryLeavesItsCopiesTheirScores`, which failed without the fix.
+**Test.** `VerdictsTest.AnImageWithTheRestOfTheQueryHidesNoneOfItsCopies`, which failed without the fix.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <functional>
 #include <numeric>
 #include <utility>
 
@@ -43,6 +42,8 @@ constexpr float kCountedWeight = 0.1F;
 constexpr uint16_t kOverlaySharers = 4;
 // A candidate shows the rest of the query if it matches so much of it.
 constexpr double kLeastRestWeight = 2 * kCopyWeight;
+// A part that outweighs the rest so many times is the picture itself, and the rest is the logo.
+constexpr double kMostOverlayOverRest = 10;
 // One that matches this share of its own descriptors is a part of the query, and no other picture with its overlay.
 constexpr double kLeastShareOfPart = 0.9;
 
@@ -113,8 +114,8 @@ void Verdicts::set_distinct_votes(dht::Key image, float votes) {
 
 // Without keypoints, a caption that many pictures carry looks just like a picture with many copies. The difference
 // shows when some candidate matches the rest of the query and not that part: then the part is an overlay. But
-// that candidate may be the one with the caption, so an overlay must be small, and smaller than what it matches.
-void Verdicts::mark_overlays() {
+// that candidate may be the one with the caption, so the others lose only their verdict, and stay in the answer.
+void Verdicts::weigh_overlays() {
   if (compared_.size() <= kOverlaySharers) {
     return;
   }
@@ -125,22 +126,24 @@ void Verdicts::mark_overlays() {
     }
   }
   const auto is_shared = [&](const vision::CodeMatch& match) { return sharers[match.query] >= kOverlaySharers; };
+  bool has_overlay = false;
   double best_rest = 0;
   for (const Compared& compared : compared_) {
-    if (weight_where(compared.matches, is_shared) < kSimilarWeight) {
-      best_rest = std::max(best_rest, weight_where(compared.matches, std::not_fn(is_shared)));
-    }
+    const double shared = weight_where(compared.matches, is_shared);
+    const double rest = total_weight(compared.matches) - shared;
+    has_overlay = has_overlay || (shared < kSimilarWeight && rest >= kLeastRestWeight);
+    best_rest = std::max(best_rest, rest);
   }
-  if (best_rest < kLeastRestWeight) {
-    return;
-  }
-  const double most_weight = std::min(best_rest, kMostLetteringShare * static_cast<double>(sharers.size()));
   for (Compared& compared : compared_) {
     const double shared = weight_where(compared.matches, is_shared);
-    compared.rests_on_overlay =
-        shared < most_weight &&
-        total_weight(compared.matches) - shared + std::min(shared, kSimilarWeight) < kCopyWeight &&
-        count_matched(compared.matches) < kLeastShareOfPart * compared.record.descriptor_count;
+    if (!has_overlay || shared > kMostOverlayOverRest * best_rest ||
+        count_matched(compared.matches) >= kLeastShareOfPart * compared.record.descriptor_count) {
+      continue;
+    }
+    // The whole overlay counts for a likeness, and for more only as far as the rest matches too.
+    const double rest = total_weight(compared.matches) - shared;
+    const double counted = std::max(kSimilarWeight, rest >= kLeastRestWeight ? shared * rest / best_rest : 0);
+    compared.overlay_weight = std::max(shared - counted, 0.0);
   }
 }
 
@@ -168,13 +171,14 @@ std::optional<SearchResult> Verdicts::judge_by_codes(const Compared& compared) c
     return std::nullopt;
   }
   SearchResult result{.matched_descriptors = count_matched(compared.matches)};
-  if (weight >= kCopyWeight && !compared.rests_on_overlay &&
-      (compared.distinct_votes >= kCopyDistinctVotes || share >= kCopyShare) &&
-      (share >= kMostLetteringShare ||
+  const double own_weight = weight - compared.overlay_weight;
+  const double own_share = own_weight / std::min(query_size, stored_size);
+  if (own_weight >= kCopyWeight && (compared.distinct_votes >= kCopyDistinctVotes || own_share >= kCopyShare) &&
+      (own_share >= kMostLetteringShare ||
        vision::uniqueness(query_.body.codes, compared.matches) >= kLeastCopyUniqueness)) {
     result.match = Match::copy;
     result.score =
-        std::lerp(kLeastCopyScore, kGreatestCopyScore, std::sqrt(weight / std::sqrt(query_size * stored_size)));
+        std::lerp(kLeastCopyScore, kGreatestCopyScore, std::sqrt(own_weight / std::sqrt(query_size * stored_size)));
   } else {
     result.score = kGreatestSimilarScore * weight / (weight + (kCopyWeight / 2));
   }
@@ -211,7 +215,7 @@ std::vector<dht::Key> Verdicts::copies() const {
 }
 
 std::vector<SearchResult> Verdicts::results() && {
-  mark_overlays();
+  weigh_overlays();
   std::vector<SearchResult> results;
   for (Compared& compared : compared_) {
     std::optional<SearchResult> result;

@@ -43,8 +43,8 @@ class Verdicts {
     // It differs from the query in one descriptor at most, as far as codes can tell.
     bool is_twin = false;
     float distinct_votes = 0;
-    // Without a small part that many candidates share, it would be no copy.
-    bool rests_on_overlay = false;
+    // So much of the matches' weight counts for a likeness, but not for a copy.
+    double overlay_weight = 0;
   };
 
   // `query` must outlive this.
@@ -65,7 +65,7 @@ class Verdicts {
   std::vector<SearchResult> results() &&;
 
  private:
-  void mark_overlays();
+  void weigh_overlays();
   std::optional<SearchResult> judge_by_geometry(const Compared& compared) const;
   std::optional<SearchResult> judge_by_codes(const Compared& compared) const;
   // Puts a twin before every other image, whatever else was found of it.

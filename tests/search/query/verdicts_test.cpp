@@ -98,20 +98,20 @@ TEST_F(VerdictsTest, AFaintLikenessIsReturnedOnlyWhenNothingIsBetter) {
 }
 
 TEST_F(VerdictsTest, TheOriginalBeatsPicturesThatShareOnlyItsCaption) {
-  const Descriptors caption = fresh(40);
+  const Descriptors caption = fresh(220);
   std::vector<Descriptors> stored = {original};
   for (int i = 0; i < 8; ++i) {
-    stored.push_back(vision::joined(caption, fresh(260)));
+    stored.push_back(vision::joined(caption, fresh(80)));
   }
   const std::vector<SearchResult> results =
-      judge(vision::joined(caption, {original.begin(), original.begin() + 260}), stored);
+      judge(vision::joined(caption, {original.begin(), original.begin() + 80}), stored);
   EXPECT_EQ(results.size(), stored.size());
   EXPECT_EQ(results.at(0).record.id, ImageId::of(original));
   EXPECT_EQ(std::ranges::count(results, Match::copy, &SearchResult::match), 1);
 }
 
-TEST_F(VerdictsTest, AnImageWithTheRestOfTheQueryLeavesItsCopiesTheirScores) {
-  for (const auto& [shared, rest] : {std::pair(250, 20), {200, 100}, {150, 150}, {100, 200}, {40, 20}}) {
+TEST_F(VerdictsTest, AnImageWithTheRestOfTheQueryHidesNoneOfItsCopies) {
+  for (const auto& [shared, rest] : {std::pair(250, 20), {200, 100}, {150, 150}, {100, 200}, {40, 20}, {40, 100}}) {
     std::vector<Descriptors> stored(4);
     std::ranges::generate(
         stored, [&] { return vision::joined({original.begin(), original.begin() + shared}, fresh(300 - shared)); });
@@ -120,7 +120,13 @@ TEST_F(VerdictsTest, AnImageWithTheRestOfTheQueryLeavesItsCopiesTheirScores) {
     stored.push_back(vision::joined({original.end() - rest, original.end()}, fresh(300 - rest)));
     std::vector<SearchResult> after = judge(original, stored);
     std::erase_if(after, [&](const SearchResult& result) { return result.record.id == ImageId::of(stored.back()); });
-    EXPECT_TRUE(std::ranges::equal(before, after, {}, &SearchResult::score, &SearchResult::score)) << shared;
+    EXPECT_EQ(after.size(), before.size()) << shared;
+    for (const SearchResult& result : after) {
+      EXPECT_GT(result.score, 0.45) << shared;
+    }
+    if (shared > 10 * rest) {
+      EXPECT_TRUE(std::ranges::equal(before, after, {}, &SearchResult::score, &SearchResult::score));
+    }
   }
 }
 
