@@ -35,4 +35,5 @@ Four real peers on two cores held 530 photographs from ImageNet, of which 40 had
 | | median ms, of one run on a busy machine | 9, 41 | 5, 16 |
 
 So the bug was the rule for much copied pictures, and needed no posters. Such a search now costs a record for each copy, and a round trip or more for each widening.
+On far links that [ran into the deadline](bugs/many-copies-outlasted-the-deadline.md) at first.
 Another search that has read four images counts its hits twice more, and sends nothing more.

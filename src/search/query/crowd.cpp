@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <iterator>
 #include <ranges>
 
 namespace mosaic::search {
@@ -13,7 +14,8 @@ constexpr double kLeastFilledShare = 0.25;
 constexpr double kLeastShareOfOthers = 0.9;
 // A copy that is worth finding is in several of so many lookups.
 constexpr size_t kFollowedLookups = 40;
-constexpr size_t kMostReadsInRound = 200;
+// Bounds the answers that are under way at once, at 19 KB a picture.
+constexpr size_t kMostReadsInRound = 400;
 
 bool is_share(size_t part, size_t whole, double least) {
   return static_cast<double>(part) >= least * static_cast<double>(whole);
@@ -56,7 +58,9 @@ Crowd Crowd::in(std::span<const Findings> findings, const Shortlist& shortlist) 
 
   Crowd crowd{.is_cut_short = members.size() > Shortlist::kWidestHits};
   if (is_share(filled.size(), followed, kLeastFilledShare)) {
-    crowd = {.to_widen = shortlist.widened_in_one_round(filled, findings), .is_cut_short = true};
+    crowd.is_cut_short = true;
+    std::ranges::copy_if(filled, std::back_inserter(crowd.to_widen),
+                         [&](size_t i) { return findings[i].wanted_hits < Shortlist::kWidestHits; });
   }
   if (crowd.to_widen.empty()) {
     // An answer that stays partial is worth only the likeliest.

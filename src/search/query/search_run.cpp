@@ -22,6 +22,8 @@ constexpr std::array<uint8_t, 3> kEfforts{12, 8, 6};
 constexpr uint8_t kExhaustiveEffort = 12;
 // Of a record with the query, for a few hundred descriptors each.
 constexpr Duration kComparisonTime = 100us;
+// So many records of pictures fit one message.
+constexpr size_t kRecordsInReply = 12;
 
 }  // namespace
 
@@ -65,13 +67,16 @@ Task<Outcome<SearchAnswer>> SearchRun::answer(Time deadline) {
     if (std::exchange(is_first, false) && TwinSearch::is_needed(query_, findings_)) {
       twins_.emplace(query_, index_.vocabulary());
     }
-    round = next_round();
+    // Each widening reorders the candidates, and to read the best in between would take a round each time.
+    round = follows_crowd_ ? round_for_crowd() : Round();
+    if (round.empty()) {
+      round = next_round();
+    }
     if (round.empty() && demote_similar()) {
       round = next_round();
     }
     if (round.empty()) {
-      Crowd rest = crowd();
-      round = {.lookups = std::move(rest.to_widen), .records = std::move(rest.to_read)};
+      round = round_for_crowd();
     }
   } while (!round.empty() && clock_.now() < deadline);
   // Whatever is still to do may hide a result, so the answer must show it.
@@ -137,6 +142,13 @@ SearchRun::Round SearchRun::round_for_twins() const {
   return round;
 }
 
+SearchRun::Round SearchRun::round_for_crowd() {
+  Crowd rest = crowd();
+  Round round{.lookups = std::move(rest.to_widen), .records = std::move(rest.to_read)};
+  follows_crowd_ = !round.empty();
+  return round;
+}
+
 Crowd SearchRun::crowd() const {
   const bool is_decided = verdicts_.count_unbeatable() >= options_.k || options_.min_score >= kScoreOfIdenticalPart;
   return is_decided ? Crowd() : Crowd::in(findings_, shortlist_);
@@ -150,6 +162,9 @@ Task<> SearchRun::run(Round round, Time deadline) {
   }
   send(round);
   co_await flight_->session.finish();
+  for (dht::ReadSession& session : flight_->crowd_sessions) {
+    co_await session.finish();
+  }
   flight_.reset();
   if (twins_) {
     twins_->turn_page();
@@ -189,6 +204,9 @@ void SearchRun::send(const Round& round) {
 }
 
 void SearchRun::send_ahead() {
+  if (follows_crowd_) {
+    return;
+  }
   // Twins are asked for once this flight has ended, so nothing may prolong it.
   if (clock_.now() >= flight_->takes_more_until || (!twins_ && TwinSearch::is_needed(query_, findings_))) {
     return;
@@ -226,8 +244,19 @@ void SearchRun::read_record(dht::Key image, CodeSample sample) {
       image == query_.id.key
           ? RecordQuery::of(query_.id)
           : RecordQuery{.key = image, .extra = RecordQuery::Extra::body, .sample = std::move(sample)};
-  RecordReader::add_to(flight_->session, query, records_read_.size());
+  RecordReader::add_to(session_for_record(), query, records_read_.size());
   records_read_.push_back(image);
+}
+
+dht::ReadSession& SearchRun::session_for_record() {
+  if (!follows_crowd_) {
+    return flight_->session;
+  }
+  std::list<dht::ReadSession>& sessions = flight_->crowd_sessions;
+  if (sessions.empty() || records_read_.size() % kRecordsInReply == 0) {
+    sessions.emplace_back(reads_, flight_->deadline, std::bind_front(&SearchRun::on_read, this), proof_);
+  }
+  return sessions.back();
 }
 
 void SearchRun::on_read(uint64_t tag, std::optional<std::string_view> answer) {

@@ -9,6 +9,7 @@
 #pragma once
 
 #include <cstdint>
+#include <list>
 #include <map>
 #include <memory>
 #include <optional>
@@ -76,6 +77,9 @@ class SearchRun {
     Flight(SearchRun& run, Time deadline);
 
     dht::ReadSession session;
+    // A session awaits one reply from a holder before it asks for what did not fit, so the crowd's records take
+    // several.
+    std::list<dht::ReadSession> crowd_sessions;
     index::Lookups lookups;
     // For each of those its position in `findings_`, or kOfTwins. A descriptor may ask several words.
     std::vector<size_t> owners;
@@ -94,6 +98,7 @@ class SearchRun {
   // Only a copy fills one of the places that were asked for. Returns whether some that seemed to do so do not.
   bool demote_similar();
   Round round_for_twins() const;
+  Round round_for_crowd();
   // Empty if none of its images could become a result.
   Crowd crowd() const;
 
@@ -103,6 +108,7 @@ class SearchRun {
   void send_ahead();
   void look_up(size_t position);
   void read_record(dht::Key image, CodeSample sample = {});
+  dht::ReadSession& session_for_record();
   void on_read(uint64_t tag, std::optional<std::string_view> answer);
   void on_lookup(size_t owner, const storage::Nearest* answer);
   // Returns the new standing, which stays `reading` while a spare core compares the record with the query.
@@ -136,6 +142,8 @@ class SearchRun {
   std::vector<dht::Key> records_read_;
   // Their flight ended before the search's time did.
   std::vector<dht::Key> overdue_;
+  // The latest round is the crowd's.
+  bool follows_crowd_ = false;
   Verdicts verdicts_{query_};
   // Those of the current round.
   std::vector<Future<>> comparisons_;

@@ -229,13 +229,8 @@ std::vector<size_t> Shortlist::crowded_lookups(std::span<const Findings> finding
 }
 
 std::vector<size_t> Shortlist::worth_widening(std::span<const Findings> findings) const {
-  return widened_in_one_round(crowded_lookups(findings), findings);
-}
-
-std::vector<size_t> Shortlist::widened_in_one_round(std::span<const size_t> crowded,
-                                                    std::span<const Findings> findings) const {
   std::vector<size_t> positions;
-  for (size_t hits = 0; const size_t i : crowded) {
+  for (size_t hits = 0; const size_t i : crowded_lookups(findings)) {
     if (findings[i].wanted_hits < kWidestHits && hits < kMostWidenedHitsInRound) {
       hits += widened_hits(findings[i]);
       positions.push_back(i);

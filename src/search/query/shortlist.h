@@ -49,8 +49,6 @@ class Shortlist {
   bool demote_all_but(std::span<const dht::Key> copies);
   // The positions of crowded lookups that the next round should ask for more hits.
   std::vector<size_t> worth_widening(std::span<const Findings> findings) const;
-  // The first of those positions whose lookups can be widened, as far as a round has room for their answers.
-  std::vector<size_t> widened_in_one_round(std::span<const size_t> crowded, std::span<const Findings> findings) const;
   // The crowded lookups that may hide a result if the search ends now.
   size_t count_cut_short(std::span<const Findings> findings) const;
   // How many hits a crowded lookup should ask for. More than storage::kMaxHits must be asked for in slices.

@@ -50,6 +50,19 @@ TEST_P(WeakerCopies, HideNoBetterOneFromACompleteAnswer) {
 
 INSTANTIATE_TEST_SUITE_P(Of, WeakerCopies, testing::Values(30, 600, 1600));
 
+TEST_F(CompleteAnswers, HundredsOfCopiesAreReadInTimeFromAfar) {
+  const Descriptors picture = fresh(400);
+  for (int i = 0; i < 400; ++i) {
+    publish(vision::edited(picture, 2, 0, random));
+  }
+  simulation.require_settling();
+  simulation.world.fabric().set_links([](Address, Address) { return simulated::Link{.delay = 50ms}; });
+  simulation.run_for(20s);
+  const SearchAnswer answer = ask({.descriptors = picture});
+  EXPECT_FALSE(answer.partial());
+  EXPECT_EQ(answer.results.size(), 10);
+}
+
 TEST_F(CompleteAnswers, OtherPicturesWithAllItsDetailsHideNoCopy) {
   const auto scattered = [&](Descriptors details) {
     vision::Features picture{.descriptors = std::move(details), .width = 400, .height = 400};
