@@ -106,7 +106,11 @@ struct Psd {
         planes += row;
       }
     }
-    const std::string layers = big_endian(8, 4 * version) + big_endian(has_alpha ? 0xFFFF : 1, 2) + "layers";
+    std::string layers = big_endian(8, 4 * version) + big_endian(has_alpha ? 0xFFFF : 1, 2) + "layers";
+    if (bits == 16) {
+      layers.insert(0,
+                    std::string((4 * version) + 4, 0) + "8BIMPatt" + big_endian(1, 4) + big_endian(0, 4) + "8BIMLr16");
+    }
     return "8BPS" + big_endian(version, 2) + big_endian(picture.bands(), 8) + big_endian(picture.height(), 4) +
            big_endian(picture.width(), 4) + big_endian(bits, 2) + big_endian(mode, 2) + big_endian(0, 4) +
            big_endian(resources.size(), 4) + resources + big_endian(layers.size(), 4 * version) + layers +
@@ -151,10 +155,10 @@ TEST_F(OrdinaryFiles, APhotoshopDocumentIsReadByItsMergedPicture) {
 
 TEST_F(OrdinaryFiles, APhotoshopThumbnailLacksWhatWasErased) {
   const VImage alpha = VImage::xyz(painting_.width(), painting_.height())[0] < painting_.width() / 2.0;
-  for (const size_t version : {1, 2}) {
+  for (Psd psd : {Psd{}, Psd{.version = 2}, Psd{.bits = 16}, Psd{.version = 2, .bits = 16}}) {
     const auto features_of = [&](bool has_alpha) {
-      return features_in(
-          app::Extractor().extract(Psd{.version = version, .has_alpha = has_alpha}.file_of(painting_.bandjoin(alpha))));
+      psd.has_alpha = has_alpha;
+      return features_in(app::Extractor().extract(psd.file_of(painting_.bandjoin(alpha))));
     };
     const auto darkest_erased = [](const vision::Features& features) {
       return VImage::new_from_buffer(features.thumbnail, "").crop(100, 0, 60, 100).min();

@@ -1,5 +1,6 @@
 // Photoshop's PSD and PSB, by the merged picture that follows the layers.
 #include <algorithm>
+#include <array>
 #include <opencv2/core.hpp>
 #include <optional>
 #include <span>
@@ -15,6 +16,9 @@ using vips::VImage;
 enum class Mode : uint16_t { bitmap = 0, grey = 1, indexed = 2, rgb = 3, cmyk = 4, duotone = 8, lab = 9 };
 
 constexpr size_t kPaletteColours = 256;
+// In a PSB the lengths of these have 8 bytes.
+constexpr auto kLongBlocks = std::to_array<std::string_view>(
+    {"LMsk", "Lr16", "Lr32", "Layr", "Mt16", "Mt32", "Mtrn", "Alph", "FMsk", "lnk2", "FEid", "FXid", "PxSD"});
 
 struct Document {
   explicit Document(std::string_view file) {
@@ -29,7 +33,7 @@ struct Document {
     mode = static_cast<Mode>(read_number(reader, 2));
     palette = reader.take(read_number(reader, 4));
     read_resources(ByteReader(reader.take(read_number(reader, 4))));
-    read_layers(reader.take(read_number(reader, section_length_bytes())));
+    read_layers(ByteReader(reader.take(read_number(reader, section_length_bytes()))));
     compression = read_number(reader, 2);
     planes = reader.rest();
     if (!reader.ok()) {
@@ -39,11 +43,22 @@ struct Document {
 
   size_t section_length_bytes() const { return is_large ? 8 : 4; }
 
-  void read_layers(std::string_view section) {
-    ByteReader layers(section);
-    const bool has_layers = read_number(layers, section_length_bytes()) > 0;
-    // Their count is then negative.
-    has_alpha = has_layers && read_number(layers, 2) >= 0x8000 && std::cmp_greater(channels, colours());
+  void read_layers(ByteReader section) {
+    const auto has_negative_count = [](ByteReader layers) { return read_number(layers, 2) >= 0x8000; };
+    has_alpha = has_negative_count(ByteReader(section.take(read_number(section, section_length_bytes()))));
+    // The global mask. Tagged blocks follow, and one of them may hold the layers instead.
+    section.take(read_number(section, 4));
+    while (!section.done()) {
+      section.take(4);
+      const std::string_view key = section.take(4);
+      const bool is_long = std::ranges::find(kLongBlocks, key) != kLongBlocks.end();
+      const std::string_view body = section.take(read_number(section, is_long ? section_length_bytes() : 4));
+      // Programs pad a block to two bytes, or to four.
+      section.take(section.rest().find_first_not_of('\0'));
+      has_alpha |=
+          key == "Mtrn" || key == "Mt16" || ((key == "Layr" || key == "Lr16") && has_negative_count(ByteReader(body)));
+    }
+    has_alpha &= std::cmp_greater(channels, colours());
   }
 
   void read_resources(ByteReader resources) {
