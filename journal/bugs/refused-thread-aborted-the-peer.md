@@ -6,8 +6,9 @@
 
 **Cause.** Pools start threads on demand, and nothing caught a refusal.
 
-**Fix.** The disk's pools and the workers get their first thread when the peer starts, where a refusal is a clear error. If a further one is refused, the job waits for those that run.
-Without a spare thread, its short jobs run on the peer's own. So does catching up with the disk's backlog, which had the same fault.
+**Fix.** The disk's pools, the workers and the spare cores get their first thread when the peer starts, where a refusal is a clear error. If a further one is refused, the job waits for those that run.
+Catching up with the disk's backlog had the same fault, and runs on the peer's own thread if it gets no other.
+The first fix also had an option for a pool to do without threads. The tester of the searches, a model, saw that nothing set it, and it is gone.
 
 **Cost.** Four threads start at once, and not at their first job. A disk that stalls while no thread can be had may stall the peer.
 

@@ -17,7 +17,7 @@ constexpr Duration kTidyAfter = 500ms;
 }  // namespace
 
 HelperThreads::HelperThreads(EventLoop& loop, Options options) : loop_(loop), options_(options) {
-  if (!options_.may_have_none && !add_thread()) {
+  if (options_.max_threads > 0 && !add_thread()) {
     throw std::system_error(std::make_error_code(std::errc::resource_unavailable_try_again),
                             "the system refuses a thread; raise the limit on tasks, such as `ulimit -u`");
   }
@@ -46,11 +46,6 @@ void HelperThreads::add(Job job, size_t enough_threads) {
   std::unique_lock lock(mutex_);
   if (jobs_.size() >= idle_threads_ && threads_.size() < std::min(options_.max_threads, enough_threads)) {
     add_thread();
-  }
-  if (threads_.empty()) {
-    lock.unlock();
-    complete(std::move(job));
-    return;
   }
   jobs_.push_back(std::move(job));
   lock.unlock();
@@ -93,15 +88,11 @@ void HelperThreads::work() {
   pthread_setname_np(pthread_self(), options_.name);
   setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + options_.niceness);
   for (Job job = await_job(false); job; job = await_job(true)) {
-    complete(std::move(job));
-  }
-}
-
-void HelperThreads::complete(Job job) {
-  std::function<void()> afterwards = job();
-  job = nullptr;
-  if (afterwards) {
-    boost::asio::post(loop_.io(), std::move(afterwards));
+    std::function<void()> afterwards = job();
+    job = nullptr;
+    if (afterwards) {
+      boost::asio::post(loop_.io(), std::move(afterwards));
+    }
   }
 }
 

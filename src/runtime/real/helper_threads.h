@@ -21,12 +21,11 @@ class HelperThreads {
   struct Options {
     // At most 15 characters.
     const char* name;
+    // With 0, no job may be added.
     size_t max_threads;
     int niceness;
     // Runs on a helper half a second after a job has ended, and so at most twice a second.
     void (*tidy)() = nullptr;
-    // No thread starts before the first job. While the system grants none, a job runs on the thread that adds it.
-    bool may_have_none = false;
   };
 
   // Throws std::system_error if the system refuses the first thread.
@@ -59,7 +58,6 @@ class HelperThreads {
   // False if the system refuses it.
   bool add_thread();
   void work();
-  void complete(Job job);
   // Tidies meanwhile when that is due. Nothing once the threads are to stop.
   Job await_job(bool has_worked);
 
