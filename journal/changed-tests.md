@@ -381,3 +381,22 @@ Most of the [known issues](../docs/known-issues.md) in which lost peers stop the
 | a healthy peer suspended among four; a slow machine with most peers; a flooding caller; a proxy of over 256 peers; the other waits after a `recover` or an unfinished replacement | None was written. |
 | the figures of large networks, sleepers and pictures, and all under "At full size" | Benchmarks measure most of them. |
 | those under "Collections" and "Routers", and under "Members" all but the sponsor's | None was written. |
+
+## With the fixes after 0.5.0
+
+Testers that wrote none of these read them, all models. These ask less than before:
+
+| test | change | why |
+| --- | --- | --- |
+| three of `SearchingFromAfar` | 4.5 round trips, not 2.5 | Each of the two rounds is [confirmed](confirming-again.md). A third round may pass unseen if the asker holds it |
+| `ProofCosts.ALostDatagram…`, `AHandoverAcrossRegions…` | The same limits, but on lookups and their proof, without records | A record's far voter hides what they measure. No test now bounds a whole search across regions |
+| `ProofRules.ACalmSearch…`, `NoSearchWaitsForAFewPeers…` | No confirmation is required only on four machines in two regions | Other networks now confirm. For that reason `FewerThanFourMachines…`, `AMachineThatIsLeaving…` and the freezes in one region reach no proof |
+| `ArchiveFile.OtherFilesAndLaterFormats…` | Its later format has another frame mark too | A changed version byte before whole frames is damage |
+| `test_full_stores_take_removals…` | Its set-up may try 20 names | The assertions are the same |
+
+`TheOriginalBeatsPicturesThatShareOnlyItsCaption` had been given a smaller caption. That hid a regression, which the tester then showed, and its input is back.
+Four tests had required a bug: those of an empty IIIF collection, of an embedded one that gives 404, of contradicting rows, and of holders that join after a draft.
+The other changes follow a new flag, label or path, and were found as strict.
+
+**Nobody else has read these:** the set-ups of `test_a_list_that_fills_its_holders_splits…` and `test_a_publish_that_a_full_first_holder_refuses…` fill the stores again if they were not full.
+On a crowded machine they had taken a pause of 2 to 4 s for full stores. Their assertions are the same.
