@@ -77,6 +77,9 @@ Task<Outcome<SearchAnswer>> SearchRun::answer(Time deadline) {
     }
     if (round.empty()) {
       round = round_for_crowd();
+    } else if (round.lookups.empty() && !follows_crowd_) {
+      // Over long paths a search has time for only a few rounds, so these do not wait for the last records.
+      round.lookups = crowd().to_widen;
     }
   } while (!round.empty() && clock_.now() < deadline);
   // Whatever is still to do may hide a result, so the answer must show it.

@@ -242,11 +242,12 @@ std::vector<size_t> Shortlist::worth_widening(std::span<const Findings> findings
 size_t Shortlist::count_cut_short(std::span<const Findings> findings) const { return crowded_lookups(findings).size(); }
 
 uint16_t Shortlist::widened_hits(const Findings& found) const {
-  if (found.wanted_hits >= storage::kMaxHits) {
+  // Each step costs a round, so it starts from the copies that are known.
+  const size_t too_few = std::max<size_t>(found.wanted_hits, count(Standing::convincing));
+  if (too_few >= storage::kMaxHits) {
     return kWidestHits;
   }
-  return std::min<size_t>(std::max(found.wanted_hits * kHitsGrowth, wanted_results_ + kSpareCandidates),
-                          storage::kMaxHits);
+  return std::min<size_t>(std::max(too_few * kHitsGrowth, wanted_results_ + kSpareCandidates), storage::kMaxHits);
 }
 
 }  // namespace mosaic::search
