@@ -391,6 +391,7 @@ Testers that wrote none of these read them, all models. These ask less than befo
 | three of `SearchingFromAfar` | 4.5 round trips, not 2.5 | Each of the two rounds is [confirmed](confirming-again.md). A third round may pass unseen if the asker holds it |
 | `ProofCosts.ALostDatagram…`, `AHandoverAcrossRegions…` | The same limits, but on lookups and their proof, without records | A record's far voter hides what they measure. No test now bounds a whole search across regions |
 | `ProofRules.ACalmSearch…`, `NoSearchWaitsForAFewPeers…` | No confirmation is required only on four machines in two regions | Other networks now confirm. For that reason `FewerThanFourMachines…`, `AMachineThatIsLeaving…` and the freezes in one region reach no proof |
+| `AnImageWithTheRestOfTheQuery…`, which is new, and which nobody else has read since | Copies need only stay in the answer, where its first form wanted equal scores | That contradicted the test of captions below |
 | `ArchiveFile.OtherFilesAndLaterFormats…` | Its later format has another frame mark too | A changed version byte before whole frames is damage |
 | `test_full_stores_take_removals…` | Its set-up may try 20 names | The assertions are the same |
 

@@ -3,7 +3,7 @@
 ## The problem
 
 A line of work from `f5658c8b` to `f8c74114` never passed CI. It mixed fixes, features and changes for speed, and only its final tree survives, without its commits.
-One of the two tests that it failed was [never traced](bugs/publishes-stay-busy-after-a-bulk-removal.md), and its author suspected the new rule of the door and the dates.
+One of the two tests that it failed was [traced only later](bugs/publishes-stay-busy-after-a-bulk-removal.md), and its author suspected the new rule of the door and the dates.
 
 | option | why, or why not |
 | --- | --- |

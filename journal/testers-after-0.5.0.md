@@ -1,0 +1,23 @@
+# What new testers found after 0.5.0
+
+About 150 bugs were known at `f5658c8b`. Each tester here was a model that had written none of the code, and had the promises and those bugs.
+A find repeated on real peers, and passed with its trigger left out. The kinds are model-labelled.
+
+| on 0.5.0 | losses | wrong answers | holes | hangs, health and others |
+| --- | --- | --- | --- | --- |
+| the core, with a record of about 280,000 requests | 2 | 2 | 0 | 0 |
+| clients and connectors | 2 | 3 | 2 | 0 |
+| the operator's tools | 2 | 1 | 2 | 5 |
+
+| on the fixes to | finds | of those, caused by a fix |
+| --- | --- | --- |
+| the sync and downloads | 7 | 6 |
+| orders and `recover` | 8 | 1 |
+| writes and backups | 3 | 1 |
+| searches, clocks and the door | 5 | 3 |
+| votes and the floor | 3 | 2, one of them only in the manual |
+
+So new finds on the same code fell from over a hundred to 21, though there were fewer testers, with about 40 minutes each.
+Half of the finds on the fixes were new bugs. Each such fix had passed its own test, its find's script, and the older tests of its code.
+
+One tester rolled a real 0.5.0 to the new code and back under 19,091 checked requests, with no loss or wrong read. In 1,105 racing bursts with peers of both, 2 texts and 2 thumbnails fitted no order, and were not traced.
