@@ -28,6 +28,25 @@ A message is answered whole. The query's own record would have made its holder's
 Their times teach nothing about the holder, and they get the asker's own time to confirm on top of their patience.
 We first missed the place that shortens all waits once a lookup is late. That cost 2.0 hedges a search in place of 0.5, and 164 datagrams in place of 138.
 
+## Cost
+
+`f5658c8b` and `7a26a994` ran in turn on 32 quiet cores, three times each. Every search was complete. The later build has all the fixes after 0.5.0, which were not timed apart.
+Its third run waited 81 s for its host's processors, and the others 4 to 28 s.
+
+| | 0.5.0 | confirmed |
+| --- | --- | --- |
+| `bench/many_peers.py --peers 1440 --seconds 24`: search p50, ms | 6.2, 5.9, 6.0 | 10.0, 10.0, 12.9 |
+| search p99, ms | 11.3, 10.2, 11.0 | 26.1, 27.0, 45.3 |
+| a peer's second: CPU, ms | 4.48, 4.22, 4.37 | 8.86, 8.67, 9.43 |
+| its datagrams | 45, 47, 47 | 99, 98, 101 |
+| publish p99, s | 1.71, 1.76, 1.71 | 1.74, 1.74, 1.74 |
+| `bench/regions.py`: search p50, ms | 151 | 209 |
+| search p99, ms | 153 | 213, 225, 213 |
+| a search's CPU, ms | 6.6, 7.0, 6.9 | 8.5, 8.6, 8.2 |
+| its datagrams | 94, 93, 94 | 123, 122, 122 |
+
+So a network without region labels is back at about the cost of 96fc6b6. 3,000 peers have not run with it.
+
 ## What it uncovered
 
 The door had been tuned on unconfirmed searches, and both rows of overload among twelve peers failed: [one](bugs/publishes-stay-refused-after-a-flood.md), [the other](bugs/confirmed-searches-swamp-full-lines.md).
