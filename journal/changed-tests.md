@@ -399,5 +399,5 @@ Testers that wrote none of these read them, all models. These ask less than befo
 Four tests had required a bug: those of an empty IIIF collection, of an embedded one that gives 404, of contradicting rows, and of holders that join after a draft.
 The other changes follow a new flag, label or path, and were found as strict.
 
-**Nobody else has read these:** the set-ups of `test_a_list_that_fills_its_holders_splits…` and `test_a_publish_that_a_full_first_holder_refuses…` fill the stores again if they were not full.
+So were these. The set-ups of `test_a_list_that_fills_its_holders_splits…` and `test_a_publish_that_a_full_first_holder_refuses…` fill the stores again if they were not full.
 On a crowded machine they had taken a pause of 2 to 4 s for full stores. Their assertions are the same.

@@ -16,6 +16,7 @@ A find repeated on real peers, and passed with its trigger left out. The kinds a
 | writes and backups | 3 | 1 |
 | searches, clocks and the door | 5 | 3 |
 | votes and the floor | 3 | 2, one of them only in the manual |
+| the fixes of those finds, but for searches | 1 | 1 |
 
 So new finds on the same code fell from over a hundred to 21, though there were fewer testers, with about 40 minutes each.
 Half of the finds on the fixes were new bugs. Each such fix had passed its own test, its find's script, and the older tests of its code.

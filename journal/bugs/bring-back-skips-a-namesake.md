@@ -1,4 +1,4 @@
-# `--bring-back` skipped the pages of a deleted document
+# Open: `--bring-back` skips the pages of a deleted document
 
 **Found by** the tester of the fixes to writes, a model.
 
@@ -6,12 +6,14 @@
 
 **Cause.** [The first fix](bring-back-skips-what-a-sync-deleted.md) took any other image of the name for a successor, even one that the backup has beside it.
 
-**Fix.** The command sends each listing with the keys of the images that are live under its name in the same backup. Such a namesake is a successor only if it has replaced the listing itself:
+**A fix that was undone**, in 3b9ea733. The command sends each listing with the keys of the images that are live under its name in the same backup. Such a namesake is a successor only if it has replaced the listing itself:
 it was then published with the tombstone's stamp. A backup that caught a replacement under way has the old listing's tombstone too, and then gives it no namesakes.
 
 The keys travel in an entry that a merge ignores, since older peers refuse a new parameter. Sending only the backup's time would not do, since a tombstone does not say when its listing began.
 An item has room for 8,192 keys, and a full list stands for all higher ones. So past that, a listing whose successor was published by a separate request may be brought back beside it.
 
-**Cost.** 8 bytes for each namesake in each request, and an entry in the command's memory for each listing of each backup. No more reads.
+**Why.** The tester of the last fixes, a model, made it publish a replaced scan again, in 3 of 3 runs: publish a rescan beside the old one, back up, sync with `--replace`, and restore.
+A repeated replacement did so too, since it raises the stamp. Making a picture public again is worse than leaving one in its backup.
+That sync and a deleted page leave the same entries, so the tombstone must give its reason.
 
-**Test.** `PagesOfADocument`, and `test_all_pages_of_a_document_that_a_sync_deleted_are_brought_back` in `tests/system/test_backups.py`.
+**Tests.** `PagesOfADocument.OneIsBroughtBackBesideTheOthers` and `AllAreBroughtBack` are expected failures. `StayReplacedThoughThatIsRepeated` guards against that fix.

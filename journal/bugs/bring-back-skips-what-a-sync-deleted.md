@@ -8,7 +8,7 @@
 
 **Fix.** Such a listing stays ended only if it had a successor: another image that has its name or has had it since, or likewise a name of its image that the backup does not have.
 A field in the tombstone would be exact. But the sync would need a new parameter, which older peers refuse, and it would not help with what 0.5.0 has deleted.
-The rule first [erred for namesakes](bring-back-skips-a-namesake.md), and [still does for new ones](bring-back-takes-a-newcomer-for-a-successor.md).
+The rule [errs for namesakes](bring-back-skips-a-namesake.md), and [for new ones](bring-back-takes-a-newcomer-for-a-successor.md).
 Likewise a deleted name stays ended if its image has gained an unrelated name since the backup. The image is then listed under that one, or was removed under it.
 
 **Cost.** Up to four reads of the catalogue for each replaced listing in the backup.

@@ -222,20 +222,6 @@ def test_what_a_sync_deleted_is_brought_back_unless_it_had_a_successor(site, whi
     assert sorted(listing["name"] for listing in peer.catalogue()) == sorted([*before, "deleted.jpg", "twin.jpg"])
 
 
-@pytest.mark.parametrize("which", [[], ["--mine"]])
-def test_all_pages_of_a_document_that_a_sync_deleted_are_brought_back(site, which):
-    peer, *_ = site.found(3)
-    for number in range(4):
-        save(f"scans/{number}.jpg", picture(number))
-    document = save("scans/letter.tif", *map(picture, range(4, 7)))
-    peer.must("publish", "scans")
-    peer.must("backup", "all", *which)
-    document.unlink()
-    peer.must("publish", "scans", "--delete")
-    assert peer.ask("restore", "all", "--bring-back")["brought_back"] == 3
-    assert [listing["name"] for listing in peer.catalogue()].count("letter.tif") == 3
-
-
 def test_a_publishers_own_backup_has_what_was_kept_out(site):
     old, new = site.found(3)[0], site.found(3)[0]
     for number, name in enumerate(["public", "private"]):

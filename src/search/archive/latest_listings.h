@@ -17,7 +17,7 @@ class LatestListings {
   void add(const CopiedItem& item, size_t source);
   // Call it after all items have been added. It gives an item for each listing of which this is the best copy, with the
   // texts and withdrawals of all copies merged. The publisher's other names that are live in the same source have
-  // empty entries there, and it has the namesakes.
+  // empty entries there.
   std::vector<CopiedItem> to_bring_back(const CopiedItem& item, size_t source) const;
 
  private:
@@ -37,21 +37,7 @@ class LatestListings {
     std::map<std::string, Copies, std::less<>> copies;
   };
 
-  // What one source says last of a listing, in a record or a catalogue.
-  struct Fate {
-    Rank rank;
-    bool is_live = false;
-
-    auto operator<=>(const Fate&) const = default;
-  };
-  using FatesBySource = std::map<size_t, std::map<dht::Key, Fate>>;
-
-  // As an entry of kNamesakesKind has them.
-  std::string namesakes_of(ImageId id, layout::Slot slot) const;
-
   std::map<ImageId, Image> images_;
-  // By publisher and name.
-  std::map<std::pair<layout::Tag, layout::Tag>, FatesBySource> names_;
 };
 
 }  // namespace mosaic::search

@@ -3,16 +3,12 @@
 #include <algorithm>
 #include <ranges>
 
-#include "search/archive/hints.h"
 #include "search/records/catalogue_entry.h"
 #include "search/records/write_failures.h"
 
 namespace mosaic::search {
 
 namespace {
-
-// The signed version of such listings. It is never handed out.
-constexpr dht::Version kBroughtBack{2};
 
 struct LoneEntry {
   ListingId listing;
@@ -59,33 +55,9 @@ bool was_renamed(const Offer& copy, const OwnState& own, const OwnEnding& ending
   return std::ranges::any_of(own.listings, is_new) || std::ranges::any_of(own.ended, was_new);
 }
 
-std::vector<dht::Key> namesakes_in(const CopiedItem& item) {
-  std::vector<dht::Key> keys;
-  for (const dht::Entry& entry : item.entries) {
-    for (size_t at = 0; entry.name.starts_with(kNamesakesKind) && at < entry.value.size(); at += sizeof(dht::Key)) {
-      keys.push_back(ByteReader(entry.value.substr(at)).read<dht::Key>());
-    }
-  }
-  return keys;
-}
-
-bool is_among(const std::vector<dht::Key>& namesakes, dht::Key key) {
-  return std::ranges::binary_search(namesakes, key) || (namesakes.size() >= kFullNamesakes && key > namesakes.back());
-}
-
-// Whether the listing with this catalogue entry has taken the place of one that ended then.
-bool is_successor(std::string_view catalogue_value, bool was_beside, Stamp ended_at) {
-  const bool is_live = listed_label(catalogue_value).has_value();
-  if (!was_beside) {
-    return is_live || listed_stamp(catalogue_value) >= ended_at;
-  }
-  if (!is_live || listed_stamp(catalogue_value) == Stamp::none) {
-    return false;
-  }
-  // A replacement gives its tombstones its own stamp. What was brought back may have the same by chance.
-  const Rank published =
-      published_rank_of(parse_statement(catalogue_value.substr(1)).value_or(wire::Statement()), dht::Version::none);
-  return published.stamp == ended_at && published.version != kBroughtBack;
+// `ending` is as `CatalogueReader::endings` gives it.
+bool has_lasted_until(const dht::Batch& ending, Stamp stamp) {
+  return ending.empty() || Stamp{parse_statement((*ending.begin()).value).value_or(wire::Statement()).stamp()} >= stamp;
 }
 
 }  // namespace
@@ -132,9 +104,7 @@ Task<bool> Restorer::keep_texts(CopiedItem item, Time deadline) {
   co_return is_saved(co_await dht_.write(std::move(lone->entry), {.deadline = deadline, .crowded = true}));
 }
 
-Task<Outcome<bool>> Restorer::was_replaced(ImageId id, std::string name, Stamp ended_at,
-                                           std::vector<dht::Key> namesakes, Time deadline) {
-  const auto slot = layout::Slot::of(own_, name);
+Task<Outcome<bool>> Restorer::was_replaced(ImageId id, std::string name, Stamp ended_at, Time deadline) {
   for (const auto items : {CatalogueQuery::Items::listings, CatalogueQuery::Items::removals}) {
     CatalogueQuery query{.publisher = own_, .name = name, .items = items};
     do {
@@ -142,25 +112,17 @@ Task<Outcome<bool>> Restorer::was_replaced(ImageId id, std::string name, Stamp e
       if (!page || page->partial) {
         co_return unread();
       }
-      bool has_failed = false;
-      bool has_successor = false;
-      dht::ReadSession session(dht_.reads(), deadline, [&](uint64_t tag, std::optional<std::string_view> answer) {
-        has_failed |= !answer;
-        ByteReader entry(answer.value_or(""));
-        entry.take(sizeof(dht::Version));
-        has_successor |= is_successor(entry.rest(), is_among(namesakes, page->items[tag].id.key), ended_at);
-      });
-      for (size_t i = 0; i < page->items.size(); ++i) {
-        if (const ImageId other = page->items[i].id; other != id) {
-          session.add(kCatalogueEntryService, layout::catalogue_key(other, slot),
-                      layout::catalogue_name(layout::kCatalogueKind, other, slot), i);
+      std::vector<ListingId> others;
+      for (const CatalogueItem& item : page->items) {
+        if (item.id != id) {
+          others.push_back({item.id, layout::Slot::of(own_, name)});
         }
       }
-      co_await session.finish();
-      if (has_failed) {
+      const auto endings = co_await catalogues_.endings(std::move(others), deadline);
+      if (!endings) {
         co_return unread();
       }
-      if (has_successor) {
+      if (std::ranges::any_of(*endings, [&](const dht::Batch& ending) { return has_lasted_until(ending, ended_at); })) {
         co_return true;
       }
       query.after = page->next;
@@ -172,7 +134,6 @@ Task<Outcome<bool>> Restorer::was_replaced(ImageId id, std::string name, Stamp e
 Task<Outcome<Absorbed>> Restorer::bring_back(CopiedItem item, const PublisherKey* key, RecordReader* reader,
                                              WriteLimit limit, Absorbing mode, bool withdraws_thumbnails) {
   const std::optional<Offer> offer = Offer::parse(item);
-  const std::vector<dht::Key> namesakes = namesakes_in(item);
   Outcome<Absorbed> total = co_await absorb(std::move(item), limit.deadline, mode);
   if (!total || !offer || !offer->record) {
     co_return total;
@@ -194,8 +155,7 @@ Task<Outcome<Absorbed>> Restorer::bring_back(CopiedItem item, const PublisherKey
     }
     // A removal with a version leaves the same tombstone as a replacement, so only a successor tells them apart.
     if (ending->replaced && !label.name.empty()) {
-      const Outcome<bool> replaced =
-          co_await was_replaced(offer->id, label.name, ending->rank.stamp, namesakes, limit.deadline);
+      const Outcome<bool> replaced = co_await was_replaced(offer->id, label.name, ending->rank.stamp, limit.deadline);
       if (!replaced) {
         co_return replaced.failure();
       }
@@ -205,9 +165,10 @@ Task<Outcome<Absorbed>> Restorer::bring_back(CopiedItem item, const PublisherKey
     }
     // The lowest rank above what was read. So however late it arrives, it overrides no write that began later.
     const Stamp stamp = just_after(std::max(ending->rank, listing.rank()).stamp);
+    const dht::Version version{2};
     CopiedItem anew;
-    offer->record->add_to(anew.entries, kBroughtBack);
-    add_listing(anew.entries, *key, *offer->record, kBroughtBack,
+    offer->record->add_to(anew.entries, version);
+    add_listing(anew.entries, *key, *offer->record, version,
                 {.label = label,
                  .thumbnail = withdraws_thumbnails ? "" : listing.thumbnail,
                  .stamp = stamp,

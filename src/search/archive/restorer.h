@@ -17,17 +17,15 @@ class Restorer {
   // part may take effect, and a repeat is safe. Any other failure is for good.
   Task<Outcome<Absorbed>> absorb(CopiedItem item, Time deadline, Absorbing mode = Absorbing::merge);
   // The same, and then publishes anew those of the item's listings that are this key's and have been removed. Those
-  // that have had a successor stay ended. A name with an empty entry in the item counts as none, and one of its
-  // namesakes only if it has replaced the listing. The pointers must outlive the task. A dry run sees only the removals
-  // that the record has, so merge the item first.
+  // that have had a successor stay ended. A name with an empty entry in the item counts as none. The pointers must
+  // outlive the task. A dry run sees only the removals that the record has, so merge the item first.
   Task<Outcome<Absorbed>> bring_back(CopiedItem item, const PublisherKey* key, RecordReader* reader, WriteLimit limit,
                                      Absorbing mode = Absorbing::merge, bool withdraws_thumbnails = false);
 
  private:
   Task<bool> keep_texts(CopiedItem item, Time deadline);
-  // Whether another image has succeeded it under the name. `namesakes` are as in an entry of kNamesakesKind.
-  Task<Outcome<bool>> was_replaced(ImageId id, std::string name, Stamp ended_at, std::vector<dht::Key> namesakes,
-                                   Time deadline);
+  // Whether another image has the name, or has had it since that ending.
+  Task<Outcome<bool>> was_replaced(ImageId id, std::string name, Stamp ended_at, Time deadline);
 
   dht::Dht& dht_;
   Absorber& records_;

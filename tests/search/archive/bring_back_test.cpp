@@ -52,17 +52,22 @@ class PagesOfADocument : public testing::Test {
   std::vector<Backup> backups;
 };
 
+// This and the next show an open bug: journal/bugs/bring-back-skips-a-namesake.md
 TEST_F(PagesOfADocument, OneIsBroughtBackBesideTheOthers) {
   remove_with_version(2);
   network.edit(1, {.name = "a", .title = "later"});
-  EXPECT_EQ(bring_back(), Texts({"a=later", "a=2", "a=3"}));
+  Texts texts = bring_back();
+  const bool is_back = texts.erase("a=2") == 1;
+  EXPECT_EQ(texts, Texts({"a=later", "a=3"}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_back), "is_back");
 }
 
 TEST_F(PagesOfADocument, AllAreBroughtBack) {
   for (const uint32_t number : {1, 2, 3}) {
     remove_with_version(number);
   }
-  EXPECT_EQ(bring_back(), Texts({"a=1", "a=2", "a=3"}));
+  const bool are_back = bring_back() == Texts({"a=1", "a=2", "a=3"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(are_back), "are_back");
 }
 
 TEST_F(PagesOfADocument, OneStaysReplacedByARescanThatALaterBackupHas) {
@@ -83,6 +88,14 @@ TEST_F(PagesOfADocument, StayReplacedByOneOfThem) {
   ASSERT_TRUE(network.replace(kOurs, picture(2), {.name = "a"}));
   network.edit(2, {.name = "a", .title = "alone"});
   EXPECT_EQ(bring_back(), Texts{"a=alone"});
+}
+
+TEST_F(PagesOfADocument, StayReplacedThoughThatIsRepeated) {
+  for (int tries = 0; tries < 2; ++tries) {
+    ASSERT_TRUE(network.replace(kOurs, picture(2), {.name = "a", .title = std::to_string(tries)}));
+    network.world.run_for(1min);
+  }
+  EXPECT_EQ(bring_back(), Texts{"a=1"});
 }
 
 // An open bug: journal/bugs/bring-back-takes-a-newcomer-for-a-successor.md

@@ -497,7 +497,7 @@ TEST_F(OverlappingWrites, NoReplacementGivesWayToOneThatKeepsATextWhichItWouldHa
     EXPECT_TRUE(both.first && both.second);
     const std::vector<Label> labels = labels_of({id, id_of(rescan)});
     ASSERT_EQ(labels.size(), 1);
-    EXPECT_TRUE(labels[0].title == "new" || !network.read(id).live());
+    EXPECT_EQ(labels[0].title, network.read(id).live() ? "new" : "old");
   });
 }
 
