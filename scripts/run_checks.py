@@ -53,10 +53,11 @@ def groups_for(also: list[str]) -> list[Group]:
         Stage("build", ["ninja", "-C", "build", "-j{jobs}"]),
         Stage("simulated", ["ctest", "--test-dir", "build", "-j{jobs}", "--output-junit", "{junit}"]),
     ]
-    # These two use the same ports, so they take turns.
+    # These use the same ports, so they take turns.
     peers = [
         pytest_stage("prompt-peers", 1, "needs_prompt_cores", ["tests"]),
-        pytest_stage("peers", 1, "not needs_prompt_cores", ["tests"]),
+        pytest_stage("bulk-loads", 1, "fills_its_cores", ["tests"]),
+        pytest_stage("peers", 1, "not needs_prompt_cores and not fills_its_cores", ["tests"]),
     ]
     groups = [Group(9, computing), Group(6, peers)]
     if "system" in also:

@@ -28,6 +28,7 @@ def test_demo_finds_every_edited_photograph_and_not_the_removed_one(tmp_path):
 # By default one wide split may make room for them all.
 @pytest.mark.parametrize(("options", "least_splits"), [([], 1), (["--split-at", 30_000], 5)], ids=["default", "low"])
 @pytest.mark.takes_minutes(2.5)
+@pytest.mark.fills_its_cores
 def test_sixteen_peers_take_ten_thousand_images_while_words_split(options, least_splits):
     with running_network(16, options) as network:
         network.load("preload", "--images", 10_000)
