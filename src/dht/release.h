@@ -16,7 +16,7 @@ inline constexpr Level kFirstLevel = 1;
 struct Release {
   std::string name;
   Level lowest = 1;
-  Level highest = 1;
+  Level highest = 2;
 };
 
 // Says which version the peer needs instead.
