@@ -122,13 +122,17 @@ SteadyPeers FloorEvidence::updated(SteadyPeers known, const std::vector<PeerInfo
     const PeerRow* row = row_of(id);
     return run != present.end() ? run->is_part_time : row != nullptr && row->alive() && row->is_part_time();
   };
-  add_machines(census_, known);
-  std::erase_if(known.ids, says_part_time);
-  add_machines(present, known);
+  // A full list stands for any number of machines beyond it, of which none could take its part back. So it stays.
+  const auto is_full = [&] { return known.ids.size() >= kMostSteadyPeers; };
+  if (!is_full()) {
+    add_machines(census_, known);
+  }
+  if (!is_full()) {
+    std::erase_if(known.ids, says_part_time);
+    add_machines(present, known);
+  }
   // No census keeps a full list's pairs up to date, so all of its machines are taken to have met.
-  std::erase_if(known.never_together, [&](const auto& pair) {
-    return known.ids.size() >= kMostSteadyPeers || count_among(known.ids, pair) < 2;
-  });
+  std::erase_if(known.never_together, [&](const auto& pair) { return is_full() || count_among(known.ids, pair) < 2; });
   std::ranges::sort(known.never_together);
   return three_have_met(known) ? known : SteadyPeers();
 }

@@ -227,7 +227,6 @@ TEST_F(Floor, ALaptopThatSucceedsAThirdServerDoesNotTakeBackItsPart) {
   EXPECT_EQ(writes_saved_alone_after_waking(network, network.peers.back()), 0);
 }
 
-// An open bug: journal/bugs/laptops-fill-the-floors-list.md
 TEST(SettingTheFloor, AThirdServerCountsThoughLaptopsHaveFilledTheList) {
   TestNetwork network(machines("AAAAABLMNOP"));
   network.world.run_for(30s);
@@ -241,8 +240,12 @@ TEST(SettingTheFloor, AThirdServerCountsThoughLaptopsHaveFilledTheList) {
   for (const std::string& machine : machines("LMNOPB")) {
     switch_off(network, machine);
   }
-  const size_t saved_alone = writes_saved(network);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(saved_alone, 0), "saved_alone");
+  EXPECT_EQ(writes_saved(network), 0);
+
+  EXPECT_TRUE(network.peers[1].dht().status().makeup.value().lacks_second_machine);
+  allow_one_machine_at(network.peers[1]);
+  network.world.run_for(30s);
+  EXPECT_EQ(writes_saved(network), kRanges);
 }
 
 TEST_F(Floor, AMachineThatTurnsOutToBePartTimeTakesBackWhatItSet) {
