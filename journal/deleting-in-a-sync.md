@@ -54,7 +54,7 @@ Sixteen cases in `tests/end_to_end/test_mirroring.py` failed before that.
 
 `--force` overrides neither doubt. It is often in a cron job for the limit below, and would then bring the losses back.
 
-Two folders that first sync one listing at the same moment can overwrite each other's claim. The loser's next sync adds it again, and brings back listing and texts if they went meanwhile.
+Two folders that first sync one listing at the same moment can overwrite each other's claim. [Receipts](bugs/two-first-syncs-lose-a-claim.md) were added for that.
 
 The rules were [revised later](one-rule-for-each-question-of-a-sync.md).
 

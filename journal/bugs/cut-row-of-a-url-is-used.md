@@ -4,7 +4,11 @@
 
 **Cause.** Cut lines were taken only out of the rows of files.
 
-**Fix.** They are left out of both kinds. A second half that begins with a link is still taken for a picture's row, and raises no doubt.
+**Fix.** They are left out of both kinds.
+
+A second half that begins with a link was still taken for a picture's row. It now counts as a cut if the link has no picture's ending, the line just completes the row before it, and that row is a file's or another site's.
+Without the last two conditions, tables of URLs without endings would fail. So a link to the pictures' own site is still fetched, and fails alone.
+`test_a_row_that_is_cut_just_before_a_link_is_not_used` failed before.
 
 **Cost.** None.
 

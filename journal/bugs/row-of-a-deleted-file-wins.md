@@ -8,8 +8,10 @@
 
 **Fix.** A row with the file's very path wins, and the other fails.
 
-**What cannot be told.** If the namesake has no row of its own, the deleted file's row is just a row with a bare name, which the manual
-allows.
+**A namesake without a row.** We first thought that this could not be told, since the deleted file's row is then just a row with a bare name, which the manual allows. It is the worse case:
+a picture that was never meant to be public got another's licence. But the sync's notes tell it. A file in a subfolder now fails if its bare row has been that of a file at the top, unless it has that file's picture.
+To refuse bare names wherever other rows fit files at the top would need no notes, but would refuse sound tables. A row that passes between two subfolders still counts as a move with a rescan, since two such files cannot have been there together.
+`test_the_row_of_a_deleted_file_publishes_no_namesake` failed before.
 
 **Cost.** None.
 

@@ -125,6 +125,16 @@ def test_a_row_that_a_line_break_has_cut_is_not_used(peer, client, site):
         assert titles(client) == ["Harbour at night", "Mill"]
 
 
+@pytest.mark.parametrize("is_remote", [False, True])
+def test_a_row_that_is_cut_just_before_a_link_is_not_used(peer, client, site, is_remote):
+    start, paths = (f"{site.url}/", []) if is_remote else ("", ["www"])
+    link = site.url.replace("127.0.0.1", "localhost") + "/objects/1"
+    for title, exit_code in (("Harbour", 0), (f"See\n{link}", 1)):
+        Path("m.csv").write_text(f"file,title,rights\n{start}1.tif,{title},InC\n{start}2.tif,Mill,CC0\n")
+        assert peer.run("publish", *paths, "--manifest", "m.csv", check=False).returncode == exit_code
+        assert sorted((one.title, one.rights) for one in client.listings()) == [("Harbour", "InC"), ("Mill", "CC0")]
+
+
 def test_no_password_or_signature_is_published_and_no_local_file_is_fetched(peer, client, site):
     peer.run("publish", site.url.replace("//", "//ann:secret@") + "/1.tif?signature=secret")
     (listing,) = client.listings()

@@ -7,10 +7,11 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from proxy import before_first_write, proxying
 from test_mirroring import ALL, edit, folder, names, titles, write_manifest, write_names  # noqa: F401
 from test_syncs import client, has_thumbnail, peer, scan  # noqa: F401
 
-from local_network import PROGRAM
+from local_network import PROGRAM, mosaic
 
 # ruff: noqa: F811
 
@@ -124,3 +125,46 @@ def test_more_folders_than_a_note_has_claims_can_share_a_file(peer, client, scan
         (album / "logo.npy").unlink()
     peer.run("publish", *albums[:-1], "--delete", "--force")
     assert names(client) == ["logo.npy"]
+
+
+@pytest.mark.parametrize("rival", ["folder", "manifest"])
+def test_of_two_first_syncs_at_once_neither_loses_its_claim(peer, client, scan, rival):
+    for name in ALL:
+        scan(f"f/{name}", int(name[0]))
+    shutil.copytree("f", "g")
+    slow, quick = ["f"], ["g"]
+    if rival == "manifest":
+        slow, quick = (["f", *write_manifest(*ALL, name=name)] for name in ("f.csv", "g.csv"))
+
+    def delete_first(source, command):
+        if rival == "manifest":
+            write_manifest(*ALL[1:], name=f"{source}.csv")
+        else:
+            Path(source, "1.tif").unlink()
+        peer.run("publish", *command, "--delete")
+
+    with proxying(before_first_write(peer, lambda: peer.run("publish", *quick))) as url:
+        mosaic("publish", *slow, "--peer", url, token=peer.token)
+    delete_first("f", slow)
+    assert names(client) == ALL
+    delete_first("g", quick)
+    assert names(client) == ALL[1:]
+
+
+@pytest.mark.parametrize("column", ["title", "listing name"])
+def test_the_row_of_a_deleted_file_publishes_no_namesake(peer, client, scan, column):
+    Path("m.csv").write_text(f"file,{column}\n1.tif,A\n2.tif,B\n3.tif,C\n")
+    for number, name in enumerate(["1.tif", "2.tif", "prints/3.tif", "loans/1.tif"], 1):
+        scan(f"f/{name}", number)
+    sync = ("publish", "f", "--manifest", "m.csv")
+    peer.run(*sync)
+    published = {listing.id for listing in client.listings()}
+    Path("f/1.tif").unlink()
+    Path("f/2.tif").rename("f/prints/2.tif")
+    for _ in range(2):
+        refusal = peer.run(*sync, check=False)
+        assert refusal.returncode == 1 and refusal.stderr.count("add its folder") == 1
+        assert {listing.id for listing in client.listings()} == published
+    Path("m.csv").write_text(Path("m.csv").read_text().replace("1.tif", "loans/1.tif"))
+    peer.run(*sync)
+    assert client.search("f/loans/1.tif").results[0].match == "identical"

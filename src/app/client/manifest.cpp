@@ -184,6 +184,16 @@ std::vector<size_t> lines_it_may_belong_to(std::span<const CsvRow> table, size_t
   return lines;
 }
 
+// Whether the line just completes the row before it, and does not begin with that row's web site.
+bool completes_row_of_another_site(std::span<const CsvRow> table, size_t index) {
+  const auto site_of = [](const CsvRow& row) {
+    return row.cells.front().substr(0, row.cells.front().find('/', std::string_view("https://").size()));
+  };
+  const size_t width = table.front().cells.size();
+  return table[index].cells.size() < width && table[index - 1].cells.size() + table[index].cells.size() == width + 1 &&
+         site_of(table[index - 1]) != site_of(table[index]);
+}
+
 // How a manifest may spell a path. The parts that are not UTF-8 may be escaped as in a listing's name, or else come
 // from an older system, which wrote them in the manifest's own encoding or in Windows' western one.
 std::set<std::string> spellings_of(const fs::path& path, const std::string& encoding) {
@@ -266,11 +276,14 @@ Manifest parse_manifest(std::string_view utf8) {
           row.line, header.line));
     }
     if (!is_header(row)) {
+      const size_t index = &row - table.rows.data();
+      const std::vector<size_t> lines = lines_it_may_belong_to(table.rows, index, positions.at(Column::file));
       manifest.rows.push_back(
           {row.line,
            cell(Column::file).value_or(""),
            {cell(Column::name).value_or(""), cell(Column::title), cell(Column::url), cell(Column::rights)},
-           lines_it_may_belong_to(table.rows, &row - table.rows.data(), positions.at(Column::file))});
+           lines,
+           !lines.empty() && positions.at(Column::file) == 0 && completes_row_of_another_site(table.rows, index)});
     }
   }
   require_no_surplus_cells(table.rows);
@@ -466,7 +479,9 @@ ManifestMatch match_manifest(const Manifest& manifest, const fs::path& manifest_
       problem(row, fmt::format("\"{}\" could be {} or {}; add its folder", row.file, files[fitting[0]].path.string(),
                                files[fitting[1]].path.string()));
     } else if (fitting.empty() && !exists) {
-      lacks_file(row, fmt::format("there is no file \"{}\"", row.file));
+      const bool is_link = row.may_be_link_in_a_text && row.file.find("://") != std::string::npos;
+      lacks_file(row, is_link ? "if this link is a picture's, give its row a cell for each heading"
+                              : fmt::format("there is no file \"{}\"", row.file));
     } else if (fitting.empty() && lies_in_one_of(folders, path)) {
       problem(row, fmt::format(
                        "\"{}\" is hidden or behind a link to a folder, so it was not read; give it or its folder too",

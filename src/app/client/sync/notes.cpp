@@ -26,6 +26,27 @@ Json read_page(PeerClient& peer, const std::string& kind, const Parameter& where
   return peer.call({.target = with_parameters("/v1/notes", {{"kind", kind}, where})}, "notes");
 }
 
+Claim from_wire(const wire::Claim& claim) {
+  return {Collection{claim.collection()}, Place{claim.manifest()}, Place{claim.place()}, claim.lapsed()};
+}
+
+wire::Claim to_wire(const Claim& claim) {
+  wire::Claim encoded;
+  encoded.set_collection(static_cast<uint64_t>(claim.collection));
+  encoded.set_manifest(static_cast<uint64_t>(claim.manifest));
+  encoded.set_place(static_cast<uint64_t>(claim.place));
+  encoded.set_lapsed(claim.has_lapsed);
+  return encoded;
+}
+
+std::string kind_of_receipts(Key key) { return "claims on " + text_of(key); }
+
+// A manifest's collection has another hash once it gives names.
+std::string source_of(const Claim& claim) {
+  return claim.manifest == Place{} ? search::to_hex(bytes_of(claim.collection))
+                                   : search::to_hex(bytes_of(claim.manifest)) + search::to_hex(bytes_of(claim.place));
+}
+
 std::optional<Note> note_in(const Json& item) {
   wire::Note encoded;
   if (!encoded.ParseFromString(value_of(item))) {
@@ -45,29 +66,32 @@ std::optional<Note> note_in(const Json& item) {
   if (std::cmp_equal(encoded.texts_size(), note.texts_when_gone.size())) {
     std::ranges::copy(encoded.texts(), note.texts_when_gone.begin());
   }
-  for (const wire::Claim& claim : encoded.claims()) {
-    note.claims.push_back(
-        {Collection{claim.collection()}, Place{claim.manifest()}, Place{claim.place()}, claim.lapsed()});
-  }
+  std::ranges::transform(encoded.claims(), std::back_inserter(note.claims), from_wire);
   note.pass_to_claimant();
   return note;
 }
 
 std::string kind_of_index(Collection collection) { return "listings of " + search::to_hex(bytes_of(collection)); }
 
-void for_each_note(PeerClient& peer, const std::string& kind, const std::function<void(Key, const Json&)>& visit) {
+void for_each_item(PeerClient& peer, const std::string& kind, const std::function<void(const Json&)>& visit) {
   std::string after;
   do {
     const Json page = read_page(peer, kind, {"after", after});
     for (const Json& item : page.at("notes")) {
-      const std::string key = item.at("key");
-      const std::optional<ImageId> image = ImageId::parse(key.substr(0, kDigitsOfId));
-      if (const auto name = image ? search::from_hex<NameTag>(key.substr(kDigitsOfId)) : std::nullopt) {
-        visit({*name, *image}, item);
-      }
+      visit(item);
     }
     after = page.at("next");
   } while (!after.empty());
+}
+
+void for_each_note(PeerClient& peer, const std::string& kind, const std::function<void(Key, const Json&)>& visit) {
+  for_each_item(peer, kind, [&](const Json& item) {
+    const std::string key = item.at("key");
+    const std::optional<ImageId> image = ImageId::parse(key.substr(0, kDigitsOfId));
+    if (const auto name = image ? search::from_hex<NameTag>(key.substr(kDigitsOfId)) : std::nullopt) {
+      visit({*name, *image}, item);
+    }
+  });
 }
 
 std::string key_of_loss(Collection collection) { return "loss of " + search::to_hex(bytes_of(collection)); }
@@ -126,6 +150,24 @@ std::optional<Note> read_note(PeerClient& peer, Key key) {
   return notes.empty() ? std::nullopt : note_in(notes.front());
 }
 
+std::vector<Claim> read_receipts(PeerClient& peer, Key key) {
+  std::vector<Claim> claims;
+  for_each_item(peer, kind_of_receipts(key), [&](const Json& item) {
+    if (wire::Claim claim; claim.ParseFromString(value_of(item))) {
+      claims.push_back(from_wire(claim));
+    }
+  });
+  return claims;
+}
+
+bool covers(std::span<const Claim> claims, const Claim& receipt) {
+  return std::ranges::any_of(claims, [&](const Claim& claim) {
+    return source_of(claim) == source_of(receipt) ||
+           (claim.collection == receipt.collection &&
+            (claim.manifest == receipt.manifest || receipt.manifest == Place{}));
+  });
+}
+
 void save_note(PeerClient& peer, Key key, const Note& note) {
   NoteBatch notes;
   notes.add(key, note);
@@ -156,16 +198,29 @@ void NoteBatch::add(Key key, const Note& note) {
     encoded.mutable_texts()->Assign(note.texts_when_gone.begin(), note.texts_when_gone.end());
   }
   for (const Claim& claim : note.claims) {
-    wire::Claim& added = *encoded.add_claims();
-    added.set_collection(static_cast<uint64_t>(claim.collection));
-    added.set_manifest(static_cast<uint64_t>(claim.manifest));
-    added.set_place(static_cast<uint64_t>(claim.place));
-    added.set_lapsed(claim.has_lapsed);
+    *encoded.add_claims() = to_wire(claim);
   }
   notes_.push_back(item_of(kListingKind, text_of(key), encoded.SerializeAsString()));
 }
 
 void NoteBatch::add(Key key, Collection index) { notes_.push_back(item_of(kind_of_index(index), text_of(key), "1")); }
+
+void NoteBatch::change_receipts(Key key, std::span<const Claim> before, std::span<const Claim> after) {
+  std::map<std::string, std::string> values;
+  for (const Claim& claim : before) {
+    if (std::ranges::count(after, source_of(claim), source_of) == 0) {
+      values[source_of(claim)] = "";
+    }
+  }
+  for (const Claim& claim : after) {
+    if (std::ranges::count(before, claim) == 0) {
+      values[source_of(claim)] = to_wire(claim).SerializeAsString();
+    }
+  }
+  for (const auto& [source, value] : values) {
+    notes_.push_back(item_of(kind_of_receipts(key), source, value));
+  }
+}
 
 void NoteBatch::add_run_number(uint64_t number) { notes_.push_back(item_of(kRunKind, kRunKey, bytes_of(number))); }
 

@@ -1,6 +1,8 @@
 // A sync's notes and looks, as the network keeps them. docs/formats/sync-notes.md describes the format.
 #pragma once
 
+#include <span>
+
 #include "app/client/peer_client.h"
 #include "app/client/sync/holdings.h"
 #include "app/client/sync/look.h"
@@ -16,6 +18,11 @@ void read_notes(PeerClient& peer, const std::function<void(Key, const Note&)>& t
 // The keys of all notes that the collection has ever had.
 std::vector<Key> read_index(PeerClient& peer, Collection collection);
 std::optional<Note> read_note(PeerClient& peer, Key key);
+// A sync overwrites a note whole, and so drops a claim that another has made since it read the note. Each claim
+// therefore has a receipt of its own. These are the claims that have one.
+std::vector<Claim> read_receipts(PeerClient& peer, Key key);
+// Whether one of the claims has the same source as the receipt.
+bool covers(std::span<const Claim> claims, const Claim& receipt);
 void save_note(PeerClient& peer, Key key, const Note& note);
 // The highest that a note may have. If none is saved, as after a recovery, it reads all notes.
 uint64_t read_run_number(PeerClient& peer);
@@ -32,6 +39,7 @@ class NoteBatch {
   void add(Key key, const Note& note);
   void add(Key key, Collection index);
   void add(ImageId image, const Look& look);
+  void change_receipts(Key key, std::span<const Claim> before, std::span<const Claim> after);
   void add_run_number(uint64_t number);
   void add_run_of_loss(Collection collection, uint64_t number);
   void add_checked_era(Collection collection, Place manifest, uint64_t era);

@@ -182,6 +182,15 @@ class Orphans {
     });
   }
 
+  std::vector<Claim> claims_on(const Entry& entry) const {
+    std::vector<Claim> claims = entry.note->claims;
+    if (const auto receipts = receipts_.find(entry.key); receipts != receipts_.end()) {
+      std::ranges::copy_if(receipts->second, std::back_inserter(claims),
+                           [&](const Claim& receipt) { return !covers(entry.note->claims, receipt); });
+    }
+    return claims;
+  }
+
   // Returns whether one of the command's folders still has it.
   bool review(const Entry& entry) {
     const std::vector<Claim>& before = entry.note->claims;
@@ -190,7 +199,7 @@ class Orphans {
     if (ours == before.end()) {
       return false;
     }
-    Orphan orphan{&entry, ours->collection, selection_.review_claims(entry), nullptr};
+    Orphan orphan{&entry, ours->collection, selection_.review_claims(claims_on(entry)), nullptr};
     const auto holds_here = [&](const Claim& claim) { return !claim.has_lapsed && selection_.speaks_for(claim); };
     if (disputed_.contains(entry.key.image) || has_file(entry) || std::ranges::any_of(orphan.claims, holds_here)) {
       kept_[ours->collection].push_back(&entry);
@@ -206,8 +215,13 @@ class Orphans {
   // The files may have been listed hours ago. Versions are read before the disk, so a file that returns and is
   // published shows in one of the two.
   void look_again() {
+    std::mutex mutex;
     workers_.for_each(options_.deletes ? orphans_.size() : 0, [&](BatchWorker& worker, size_t n) {
-      survey_.read_record_again(worker.peer, orphans_[n].entry->key.image);
+      const Key key = orphans_[n].entry->key;
+      survey_.read_record_again(worker.peer, key.image);
+      std::vector<Claim> receipts = read_receipts(worker.peer, key);
+      const std::lock_guard lock(mutex);
+      receipts_[key] = std::move(receipts);
     });
     std::map<Collection, Entries> missing;
     for (const Orphan& orphan : orphans_) {
@@ -402,6 +416,7 @@ class Orphans {
   std::map<std::string, std::vector<size_t>> files_named_;
   std::map<ImageId, size_t> listed_names_showing_;
   std::vector<Orphan> orphans_;
+  std::map<Key, std::vector<Claim>> receipts_;
   std::filesystem::path blind_spot_;
   // Of the second reading of IIIF documents.
   std::vector<std::string> late_problems_;

@@ -200,7 +200,7 @@ void Selection::take_manifest(Batch& batch) {
   Manifest of_files{.encoding = manifest.encoding};
   std::vector<ManifestRow> of_urls;
   std::ranges::partition_copy(manifest.rows, std::back_inserter(of_urls), std::back_inserter(of_files.rows),
-                              [](const ManifestRow& row) { return is_url(row.file); });
+                              [](const ManifestRow& row) { return is_url(row.file) && !row.may_be_link_in_a_text; });
   if (options_.paths.empty() && of_urls.empty()) {
     throw std::runtime_error("give the folder that has the manifest's files too");
   }
@@ -287,6 +287,10 @@ std::set<size_t> Selection::apply_rows(const Manifest& manifest, Batch& batch) {
     if (row != nullptr) {
       (inputs[files.size()] = inputs[position]).optional = false;
       folders[files.size()] = folders[position];
+      if (const fs::path below = inputs[position].name; below.has_parent_path() && row->has_bare_name()) {
+        namesakes_[files.size()] = {row->label.name.empty() ? prefixed(below.filename()) : file.name,
+                                    place_of(folders[position] / inputs[position].path.filename())};
+      }
       files.push_back(std::move(file));
       continue;
     }
@@ -385,6 +389,32 @@ void Selection::rejoin_folder(const std::function<std::vector<Entry>(NameTag)>& 
   folders_in_part_ = {{file.collection, folders.front()}};
 }
 
+void Selection::require_own_row(size_t position,
+                                const std::function<std::vector<Entry>(NameTag)>& entries_named) const {
+  const auto namesake = namesakes_.find(position);
+  if (namesake == namesakes_.end() || places_.contains(namesake->second.second)) {
+    return;
+  }
+  const auto images_from = [&](const std::string& name, Place place) {
+    std::vector<ImageId> images;
+    const auto is_its = [&](const Claim& claim) { return claim.manifest == manifest_ && claim.place == place; };
+    for (const Entry& entry : entries_named(tag_of(name))) {
+      if (entry.note && std::ranges::any_of(entry.note->claims, is_its)) {
+        images.push_back(entry.key.image);
+      }
+    }
+    return images;
+  };
+  const File& file = files[position];
+  const std::vector<ImageId> images = images_from(namesake->second.first, namesake->second.second);
+  const bool has_moved = std::ranges::find_first_of(file.pages, images, &Page::is) != file.pages.end();
+  if (!images.empty() && !has_moved && images_from(file.name, file.place).empty()) {
+    throw Rejected("bad_request",
+                   "its row was that of another file of that name, which is gone. Delete the row, or add its folder if "
+                   "it is for this file");
+  }
+}
+
 void Selection::note_unread_files() {
   for (size_t position = 0; position < files.size(); ++position) {
     if (files[position].pages.empty()) {
@@ -429,9 +459,9 @@ bool Selection::has_lost_file_of(const Claim& claim) const {
          !unread_places_.contains(claim.place);
 }
 
-std::vector<Claim> Selection::review_claims(const Entry& entry) const {
-  std::vector<Claim> claims = entry.note->claims;
-  for (const Claim& seen : entry.note->claims) {
+std::vector<Claim> Selection::review_claims(const std::vector<Claim>& before) const {
+  std::vector<Claim> claims = before;
+  for (const Claim& seen : before) {
     // A file that seems to have no row may have one of the bad ones.
     const bool may_stay = unread_places_.contains(seen.place) && (has_bad_rows_ || options_.manifest.empty());
     if (!(speaks_for(seen) || has_lost_file_of(seen)) || may_stay ||

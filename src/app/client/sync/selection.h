@@ -29,6 +29,9 @@ class Selection {
   // Such a file keeps the name and the collection that a sync of a folder above it gave it. Throws Rejected
   // if it might replace another file's listing. REQUIRES: its pages.
   void rejoin_folder(const std::function<std::vector<Entry>(NameTag)>& entries_named);
+  // Throws Rejected if the file has a row only because a namesake at the top of its folder is gone. REQUIRES: its
+  // pages.
+  void require_own_row(size_t position, const std::function<std::vector<Entry>(NameTag)>& entries_named) const;
   // Those that have no pages by now.
   void note_unread_files();
   bool may_be_of_unread_file(const Entry& entry) const;
@@ -43,7 +46,7 @@ class Selection {
   // Whether it is a claim of one of those folders, which no longer has its file.
   bool has_lost_file_of(const Claim& claim) const;
   // The claims on a live listing that no file of the command has, with those lapsed whose file or row is gone.
-  std::vector<Claim> review_claims(const Entry& entry) const;
+  std::vector<Claim> review_claims(const std::vector<Claim>& before) const;
   // Reads one of those folders anew, wherever these listings' files may have lain. Files that are hidden, or have come
   // since the command began, then count as there. Returns such a folder that is unreadable, empty or a link, if any.
   std::filesystem::path look_for(const Entries& missing, Collection collection,
@@ -108,6 +111,8 @@ class Selection {
   std::set<Place> places_;
   std::set<Place> unread_places_;
   std::set<std::string> names_;
+  // For each file in a subfolder whose row has a bare name: the name and the place that it would have at the top.
+  std::map<size_t, std::pair<std::string, Place>> namesakes_;
 };
 
 }  // namespace mosaic::app::client::sync

@@ -73,6 +73,9 @@ void Sender::send_notes(std::span<const Write> writes) {
         batch.add(write.key, claim.collection);
       }
     }
+    if (has_new_claims) {
+      batch.change_receipts(write.key, entry.note.value_or(Note()).claims, write.note.claims);
+    }
     if (is_kept_out) {
       batch.add(write.key, kKeptOut);
     }

@@ -144,6 +144,7 @@ class Sync {
     file.must_be_sent = run_.is_vouched_for();
     file.has_failed = true;
     const bool is_stranger = explore(worker, position);
+    selection_.require_own_row(position, std::bind_front(&Survey::named, &survey_));
     file.has_failed = false;
     // A dry run saves no look in the network.
     if (!is_stranger || options_.dry_run) {
