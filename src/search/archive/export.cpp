@@ -13,8 +13,8 @@ namespace {
 
 constexpr std::array kExportedKinds = {layout::kCatalogueKind, layout::kListingKind, layout::kNoteKind};
 static_assert(std::ranges::is_sorted(kExportedKinds));
-// With one more listing, its thumbnail and the largest body, an item still fits a page.
-constexpr size_t kFullItemBytes = size_t{64} * 1024;
+// With one more listing, its lenders, its thumbnail and the largest body, an item still fits a page.
+constexpr size_t kFullItemBytes = size_t{52} * 1024;
 // What a file or a message adds to an item.
 constexpr size_t kItemOverheadBytes = 32;
 // The peer serves searches on the same thread.

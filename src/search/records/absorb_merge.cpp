@@ -34,19 +34,33 @@ std::partial_ordering compare_fates(const LooseStatement& one, const LooseStatem
   return compare(one, other, &LooseStatement::rank_of_fate);
 }
 
-// The texts are the later listing's. Its writer may not have known of a publish or a withdrawal on the other side.
+// One from before stamps still outranks a listing that says nothing of it.
+uint64_t withdrawal_stamp_of(const LooseStatement& listing) {
+  const bool has_decided = listing.statement.part_ages().empty() || listing.is_withdrawn();
+  return std::max<uint64_t>(listing.statement.withdrawal_stamp(), has_decided ? 1 : 0);
+}
+
+void heed_removal(LooseStatement& survivor, const LooseStatement& other) {
+  if (survivor.is_listing() && !other.is_listing() && compare_fates(survivor, other) > 0) {
+    forget_parts_before(survivor.statement, other.rank().stamp);
+  }
+}
+
+// The later listing's writer may not have known of a publish, an edit or a withdrawal on the other side.
 LooseStatement combine(LooseStatement later, const LooseStatement& earlier) {
   if (compare_fates(earlier, later) > 0) {
     *later.statement.mutable_published() = encode_rank(earlier.rank_of_fate());
     later.statement.set_past(earlier.statement.past());
   }
-  if (earlier.statement.withdrawal_stamp() > later.statement.withdrawal_stamp()) {
-    later.statement.set_withdrawal_stamp(earlier.statement.withdrawal_stamp());
-    later.statement.clear_withdrawn_by_merge();
-    if (earlier.is_withdrawn()) {
-      later.withdraw();
-    }
+  const LooseStatement& decider = withdrawal_stamp_of(earlier) > withdrawal_stamp_of(later) ? earlier : later;
+  const bool is_withdrawn = decider.is_withdrawn();
+  later.statement.set_withdrawal_stamp(decider.statement.withdrawal_stamp());
+  borrow_later_parts(later.statement, earlier.statement);
+  later.statement.clear_withdrawn_by_merge();
+  if (is_withdrawn) {
+    later.withdraw();
   }
+  later.offer_thumbnail(std::exchange(later.thumbnail, {}));
   later.offer_thumbnail(earlier.thumbnail);
   return later;
 }
@@ -66,9 +80,11 @@ bool merge_into(LooseStatement& kept, const LooseStatement& offered) {
   if (are_listings) {
     kept = order > 0 ? combine(offered, kept) : combine(kept, offered);
   } else if (order > 0) {
-    kept = offered;
+    heed_removal(kept, std::exchange(kept, offered));
   } else if (are_the_same && !offered.statement.carried()) {
     kept.statement.clear_carried();
+  } else {
+    heed_removal(kept, offered);
   }
   return true;
 }
@@ -97,13 +113,19 @@ void LooseStatement::withdraw() {
 void LooseStatement::offer_thumbnail(std::string_view offered) {
   // A listing of 0.4.0 does not say which is its thumbnail.
   if (is_listing() && thumbnail.empty() && offered.size() <= vision::kMaxThumbnailBytes && !is_withdrawn() &&
-      (!statement.has_thumbnail() || layout::Tag{statement.thumbnail()} == layout::tag_of(offered))) {
+      (!statement.has_thumbnail() ||
+       layout::Tag{source_of(statement, kThumbnailPart).thumbnail()} == layout::tag_of(offered))) {
     thumbnail = offered;
   }
 }
 
 bool LooseStatement::operator==(const LooseStatement& other) const {
   return thumbnail == other.thumbnail && statement.SerializeAsString() == other.statement.SerializeAsString();
+}
+
+bool LooseStatement::differs_only_in_part_stamps(LooseStatement other) const {
+  *other.statement.mutable_part_ages() = statement.part_ages();
+  return *this == other;
 }
 
 std::string_view wide_name_of(std::string_view entry_name) {
@@ -131,6 +153,10 @@ Merged merge(const LooseStatements& kept, const LooseStatements& offered) {
     }
     // If both come with the offer, its network has already let the listing stand.
     if (order >= 0 || (order == kInDoubt && !kept.contains(name) && !kept.contains(wide->first))) {
+      // That tombstone stays for later merges, so a listing that has borrowed nothing need not be written again.
+      if (wide != merged.statements.end() && !statement.statement.lenders().empty()) {
+        heed_removal(statement, wide->second);
+      }
       merged.statements.emplace(name, std::move(statement));
     } else if (order == kInDoubt) {
       merged.undecided += statement.is_listing() && (offered.contains(name) || offered.contains(wide->first)) ? 1 : 0;

@@ -24,6 +24,7 @@ struct LooseStatement {
   // Takes it if it lacks its thumbnail, and this is the one.
   void offer_thumbnail(std::string_view offered);
   bool operator==(const LooseStatement& other) const;
+  bool differs_only_in_part_stamps(LooseStatement other) const;
 
   wire::Statement statement;
   std::string thumbnail;

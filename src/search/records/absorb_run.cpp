@@ -154,6 +154,9 @@ AbsorbRun::Plan AbsorbRun::make_plan() const {
       plan.wide.push_back(name);
     } else if (!wanted.is_listing() || rivals.empty()) {
       plan.named.push_back(name);
+      if (plan.has_body && before != stored.end() && wanted.differs_only_in_part_stamps(before->second)) {
+        plan.lifted.insert(name);
+      }
     } else if (std::ranges::any_of(rivals, &StoredRecord::has_live_listing)) {
       ++plan.counts.refused;
     } else {
@@ -167,7 +170,7 @@ AbsorbRun::Plan AbsorbRun::make_plan() const {
   return plan;
 }
 
-// Those of the offer's publishers, with thumbnails only for its slots.
+// Those of the offer's publishers, with thumbnails only for the listings that a merge can change.
 LooseStatements AbsorbRun::read_stored(const StoredRecord& record) const {
   LooseStatements stored;
   for (const layout::Tag publisher : offer_.publishers) {
@@ -180,7 +183,7 @@ LooseStatements AbsorbRun::read_stored(const StoredRecord& record) const {
     });
   }
   for (auto& [name, statement] : stored) {
-    if (statement.is_listing() && offer_.slots.contains(name)) {
+    if (statement.is_listing() && (offer_.slots.contains(name) || !statement.statement.lenders().empty())) {
       statement.thumbnail = record.read_thumbnail(store_, *find_live(record, name));
     }
   }
@@ -296,6 +299,9 @@ void AbsorbRun::add_named(dht::Batch& batch, const Plan& plan, const std::string
     taken_.insert(name);
   } else if (before != nullptr) {
     wanted.thumbnail = plan.record.read_thumbnail(store_, *before);
+  }
+  if (before != nullptr &&
+      parse_statement(before->statement).value_or(wire::Statement()).signature() == wanted.statement.signature()) {
     wanted.statement.set_replaces(plan.record.is_done(store_, *before) ? "" : before->replaces);
   }
   if (before != nullptr && wanted.is_listing()) {

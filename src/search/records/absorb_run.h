@@ -34,7 +34,7 @@ class AbsorbRun {
   struct Plan {
     StoredRecord record;
     LooseStatements wanted;
-    // The names to store. Of the named ones, the lifted stay as they are but for their version.
+    // The names to store. Of the named ones, the lifted stay as they are but for their version and part stamps.
     std::vector<std::string> named;
     std::set<std::string> lifted;
     std::vector<std::string> wide;

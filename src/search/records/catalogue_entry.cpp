@@ -44,11 +44,11 @@ std::optional<std::string> listed_label(std::string_view catalogue_value) {
   return listing ? std::optional(shown_label(*listing)) : std::nullopt;
 }
 
-Stamp listed_stamp(std::string_view catalogue_value) {
+wire::Statement listed_statement(std::string_view catalogue_value) {
   if (catalogue_value.empty() || catalogue_value.starts_with(kBareLabelMark)) {
-    return Stamp::none;
+    return {};
   }
-  return Stamp{parse_statement(catalogue_value.substr(1)).value_or(wire::Statement()).stamp()};
+  return parse_statement(catalogue_value.substr(1)).value_or(wire::Statement());
 }
 
 std::optional<dht::Batch> statement_in_catalogue(const dht::Entry& entry) {

@@ -9,6 +9,7 @@
 #include "dht/reads/reads.h"
 #include "search/records/layout.h"
 #include "search/records/rank.h"
+#include "search/records/records.pb.h"
 
 namespace mosaic::search {
 
@@ -25,8 +26,8 @@ inline bool is_without_record(dht::Version version) { return dht::epoch_of(versi
 
 // The encoded label. Nothing if the listing was removed.
 std::optional<std::string> listed_label(std::string_view catalogue_value);
-// Of the listing or of its tombstone.
-Stamp listed_stamp(std::string_view catalogue_value);
+// The listing or its tombstone. Empty if the entry is from before stamps.
+wire::Statement listed_statement(std::string_view catalogue_value);
 
 // That one entry of the record, portable. Nothing if the catalogue's entry is from before stamps, or no tombstone ended
 // its listing.

@@ -332,6 +332,27 @@ std::optional<Objection> object_to_stamp(storage::DiskStore& store, const dht::E
                         : std::nullopt;
 }
 
+// As with the whole statement, no part may rank below what it follows, or a merge would put that back.
+std::optional<Objection> object_to_part_stamps(const Arrival& arrival) {
+  const StoredRecord& record = arrival.record;
+  PartStamps least{};
+  if (const auto stored = std::ranges::find(record.listings, arrival.slot, &StoredListing::slot);
+      stored != record.listings.end()) {
+    if (stored->version < arrival.version) {
+      least = stored->live ? stored->part_stamps : all_parts_at(stored->rank.stamp);
+    }
+  } else if (const std::optional<Rank> removal = rank_of_removal(arrival.store, record.id, arrival.slot.publisher);
+             removal && !arrival.statement.known_to_be_ended()) {
+    least = all_parts_at(removal->stamp);
+  }
+  if (const PartStamps own = part_stamps_of(arrival.statement);
+      arrival.statement.part_ages().empty() || latest_of(own, least) == own) {
+    return std::nullopt;
+  }
+  return Objection{
+      .kind = Objection::Kind::stamp_too_low, .listing = {.part_stamps = least}, .stamp = std::ranges::max(least)};
+}
+
 // `is_fresh` says that its writer is there to meet an objection.
 std::optional<Objection> object_to_listing(storage::DiskStore& store, const dht::Entry& entry,
                                            const wire::Statement& listing, bool is_fresh) {
@@ -352,7 +373,8 @@ std::optional<Objection> object_to_listing(storage::DiskStore& store, const dht:
       }
     }
   }
-  return object_to_size(arrival);
+  std::optional<Objection> objection = object_to_size(arrival);
+  return !objection && (is_fresh || listing.signed_version() != 0) ? object_to_part_stamps(arrival) : objection;
 }
 
 // An empty entry only deletes the text of a listing that the fence has ended.

@@ -153,6 +153,9 @@ Task<dht::WriteResult> ListingWriter::send(PublishJob* job, dht::Version version
     }
     Objection objection = Objection::parse(result.refusals.front().reason);
     job->stamp = std::max(job->stamp, objection.stamp);
+    if (objection.kind == Objection::Kind::stamp_too_low) {
+      job->least_part_stamps = latest_of(job->least_part_stamps, objection.listing.part_stamps);
+    }
     if (objection.kind == Objection::Kind::stamp_too_high) {
       overtaken_at = objection.stamp;
     } else if (objection.kind != Objection::Kind::ended &&
@@ -207,6 +210,9 @@ dht::Batch ListingWriter::sign(PublishJob& job, dht::Version version, std::optio
   NewListing listing = job.listing(version);
   listing.stamp = overtaken_at.value_or(listing.stamp);
   listing.withdrawal_stamp = std::min(listing.withdrawal_stamp, listing.stamp);
+  if (dht_.level() >= kLevelOfPartStamps) {
+    job.stamp_parts(listing);
+  }
   listing.replaces = tombstones_of(job);
   listing.replaced_keys = job.stored.replaced_keys;
   dht::Batch statements;

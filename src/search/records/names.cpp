@@ -108,6 +108,13 @@ Legacy legacy_of(std::map<ImageId, OwnListing> listings, ImageId heir) {
   for (const Label& label : labels_by_texts | std::views::values) {
     legacy.label.fill_from(label);
   }
+  for (const OwnListing& listing : listings | std::views::values) {
+    for (size_t i = 0; i < Label::kTexts.size(); ++i) {
+      if (const auto text = Label::kTexts.at(i); listing.label.*text == legacy.label.*text) {
+        legacy.part_stamps.at(i) = std::max(legacy.part_stamps.at(i), listing.part_stamps.at(i));
+      }
+    }
+  }
   return legacy;
 }
 
@@ -190,7 +197,9 @@ Task<std::optional<LostListing>> Names::find_lost(ImageId id, std::string name, 
     co_return LostListing();
   }
   listed.label = layout::parse_label(listed_label(reader.rest()).value_or("")).value_or(Label());
-  listed.stamp = listed_stamp(reader.rest());
+  const wire::Statement statement = listed_statement(reader.rest());
+  listed.stamp = Stamp{statement.stamp()};
+  listed.part_stamps = part_stamps_of(statement);
   const std::optional<Record> record = co_await records_.read(RecordQuery::of_own(id, key_.id(), name), deadline);
   if (!record) {
     co_return std::nullopt;
@@ -336,7 +345,10 @@ Task<std::optional<OwnListing>> Names::read_last(std::string name, ImageId id, d
     if (!stamped) {
       co_return std::nullopt;
     }
-    listing = {.label = std::move(listed.label), .version = listed.version, .rank = {.stamp = stamped->stamp}};
+    listing = {.label = std::move(listed.label),
+               .version = listed.version,
+               .rank = {.stamp = stamped->stamp},
+               .part_stamps = stamped->part_stamps};
     // Any of its parts may be the one that was last edited.
     if (listing.label.name == name) {
       listing.edits = {{listed.version, listed.version, listed.version}, listed.version};

@@ -22,8 +22,9 @@ struct LostListing {
   dht::Version version = dht::Version::none;
   // Empty if the listing was removed.
   Label label;
-  // What a write must outrank, whatever its calendar says. Only `find_lost` gives it.
+  // What a write must outrank, whatever its calendar says. Only `find_lost` gives these two.
   Stamp stamp = Stamp::none;
+  PartStamps part_stamps{};
 };
 
 // Every listing of a name that is live, or that a publish whose intent is saved may yet bring.
@@ -49,6 +50,8 @@ struct Namesakes {
 struct Legacy {
   // From the listings that no other has replaced already. The one with most texts goes first.
   Label label;
+  // Of those texts.
+  PartStamps part_stamps{};
   // Those of the namesakes that are live, with the versions that were read.
   std::map<ImageId, dht::Version> live;
   // The latest that any of them has.

@@ -18,6 +18,11 @@ wire::OwnListing encode_own_listing(const OwnListing& listing) {
     *encoded.mutable_published() = encode_rank(listing.published);
   }
   encoded.set_withdrawal_stamp(static_cast<uint64_t>(listing.withdrawal_stamp));
+  if (listing.part_stamps != PartStamps()) {
+    for (const Stamp stamp : listing.part_stamps) {
+      encoded.add_part_stamps(static_cast<uint64_t>(stamp));
+    }
+  }
   encoded.set_claim(static_cast<uint64_t>(listing.turn.claim));
   encoded.set_left_out(static_cast<uint32_t>(listing.turn.left_out.to_ulong()));
   encoded.set_brought_thumbnail(listing.turn.brought_thumbnail);
@@ -28,6 +33,10 @@ wire::OwnListing encode_own_listing(const OwnListing& listing) {
 }
 
 OwnListing parse_own_listing(const wire::OwnListing& encoded, Label label) {
+  PartStamps part_stamps{};
+  if (std::cmp_equal(encoded.part_stamps_size(), kListingParts)) {
+    std::ranges::transform(encoded.part_stamps(), part_stamps.begin(), [](uint64_t stamp) { return Stamp{stamp}; });
+  }
   return {.label = std::move(label),
           .version = dht::Version{encoded.version()},
           .rank = parse_rank(encoded.rank()),
@@ -39,6 +48,7 @@ OwnListing parse_own_listing(const wire::OwnListing& encoded, Label label) {
           .origin = dht::Version{encoded.origin()},
           .published = parse_rank(encoded.published()),
           .withdrawal_stamp = Stamp{encoded.withdrawal_stamp()},
+          .part_stamps = part_stamps,
           .turn = {dht::Version{encoded.claim()}, encoded.left_out(), encoded.brought_thumbnail(),
                    encoded.brought_detail()},
           .emptied_at = dht::Version{encoded.emptied_at()},

@@ -170,6 +170,27 @@ NewListing PublishJob::listing(dht::Version version) const {
           .leaves_thumbnail = purpose == Purpose::renew && !stored_thumbnail.is_shared};
 }
 
+void PublishJob::stamp_parts(NewListing& listing) const {
+  PartStamps stamps = latest_of(least_part_stamps, latest_of(stored.part_stamps, lost.part_stamps));
+  const Label& before = lost.version > stored.version ? lost.label : stored.label;
+  for (size_t i = 0; i < Label::kTexts.size(); ++i) {
+    if (!edit.left_out()[i]) {
+      stamps.at(i) = listing.stamp;
+    } else if (const auto text = Label::kTexts.at(i); listing.label.*text != before.*text) {
+      stamps.at(i) = std::max(just_after(stamps.at(i)), legacy.part_stamps.at(i));
+    }
+  }
+  const bool is_withdrawn = listing.label.thumbnail_withdrawn;
+  if (stored.version == dht::Version::none && !edit.withdraws_thumbnail && !is_withdrawn) {
+    listing.withdrawal_stamp = std::min(stamps.at(kThumbnailPart), listing.stamp);
+  }
+  if (edit.withdraws_thumbnail || is_withdrawn != before.thumbnail_withdrawn ||
+      (!record.thumbnail.empty() && !is_withdrawn)) {
+    stamps.at(kThumbnailPart) = listing.stamp;
+  }
+  listing.part_stamps = stamps;
+}
+
 std::optional<Failure> PublishJob::meet(Objection objection) {
   switch (objection.kind) {
     case Objection::Kind::below_fence:

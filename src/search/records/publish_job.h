@@ -37,6 +37,8 @@ struct PublishJob {
   dht::Version seniority = dht::Version::none;
   // Of its latest try, or the one that the next must pass.
   Stamp stamp = Stamp::none;
+  // Of a removal or a listing that it follows without amending it.
+  PartStamps least_part_stamps{};
   bool ranges_tried = false;
   // Of its latest try that was saved, and of the latest whose epoch ended before it was.
   dht::Version saved_at = dht::Version::none;
@@ -78,6 +80,8 @@ struct PublishJob {
   dht::Batch kept_tombstones() const;
   // All but the tombstones that it carries.
   NewListing listing(dht::Version version) const;
+  // Notes in that listing when each part was decided. Otherwise a merge takes all for decided by this write.
+  void stamp_parts(NewListing& listing) const;
   // Nothing if another try can meet the objection.
   std::optional<Failure> meet(Objection objection);
 };

@@ -119,6 +119,23 @@ struct Edits {
   bool operator==(const Edits&) const = default;
 };
 
+// A listing's parts are its texts, by their places in Label::kTexts, and then its thumbnail.
+inline constexpr size_t kThumbnailPart = Label::kTexts.size();
+inline constexpr size_t kListingParts = kThumbnailPart + 1;
+// Of the write that gave each part, or of the removal that erased it. None if nobody is known to have done either.
+using PartStamps = std::array<Stamp, kListingParts>;
+
+// A statement from before stamps has decided them too.
+inline PartStamps all_parts_at(Stamp stamp) {
+  PartStamps stamps;
+  stamps.fill(std::max(stamp, just_after(Stamp::none)));
+  return stamps;
+}
+inline PartStamps latest_of(PartStamps one, const PartStamps& other) {
+  std::ranges::transform(one, other, one.begin(), std::ranges::max);
+  return one;
+}
+
 // What rivals need to know of a replacement that spares no image.
 struct Turn {
   // Of its claim to the name. None for any other write.
@@ -150,6 +167,7 @@ struct OwnListing {
   // As in NewListing.
   Rank published;
   Stamp withdrawal_stamp = Stamp::none;
+  PartStamps part_stamps{};
   Turn turn;
   dht::Version emptied_at = dht::Version::none;
   Edits edits;

@@ -12,6 +12,7 @@ namespace {
 constexpr int kEditableParts = Label::kTexts.size() + 1;
 // They also go into the catalogue.
 constexpr int kMostReplacedKeys = 16;
+constexpr size_t kLenderOverheadBytes = 128;
 
 std::string signed_bytes(const dht::Entry& entry, const wire::Statement& statement) {
   std::string bytes;
@@ -36,6 +37,16 @@ void add_signed(dht::Batch& batch, const PublisherKey& key, dht::Entry entry, wi
   const std::string value = statement.SerializeAsString();
   entry.value = value;
   batch.add(entry);
+}
+
+bool has_genuine_lenders(const dht::Entry& entry, const wire::Statement& statement) {
+  const auto publisher = ByteReader(statement.publisher()).read<PublisherId>();
+  return std::cmp_less_equal(std::max(statement.lenders_size(), statement.part_ages_size()), kListingParts) &&
+         std::ranges::all_of(statement.lenders(), [&](const wire::Statement& lender) {
+           return !lender.removed() && lender.signed_version() != 0 &&
+                  lender.ByteSizeLong() <= lender.label().size() + kLenderOverheadBytes &&
+                  is_signed_by(publisher, signed_bytes(entry, lender), lender.signature());
+         });
 }
 
 uint32_t edited_parts_of(const wire::Statement& listing) {
@@ -138,17 +149,10 @@ wire::Statement portable(const wire::Statement& statement, dht::Version stored_a
     keep_replaced_keys(statement, kept);
   }
   kept.set_edited_parts(edited_parts_of(statement));
+  *kept.mutable_part_ages() = statement.part_ages();
+  *kept.mutable_lenders() = statement.lenders();
   kept.set_carried(statement.carried());
   return kept;
-}
-
-std::string shown_label(const wire::Statement& listing) {
-  if (!listing.withdrawn_by_merge()) {
-    return listing.label();
-  }
-  Label label = layout::parse_label(listing.label()).value_or(Label());
-  label.thumbnail_withdrawn = true;
-  return layout::encode_label(label);
 }
 
 void add_listing(dht::Batch& batch, const PublisherKey& key, const NewRecord& record, dht::Version version,
@@ -162,6 +166,9 @@ void add_listing(dht::Batch& batch, const PublisherKey& key, const NewRecord& re
     *statement.mutable_published() = encode_rank(*listing.published);
   }
   statement.set_withdrawal_stamp(static_cast<uint64_t>(listing.withdrawal_stamp));
+  if (listing.part_stamps) {
+    set_part_stamps(statement, *listing.part_stamps);
+  }
   statement.set_amends(static_cast<uint64_t>(listing.amends));
   statement.set_origin(static_cast<uint64_t>(listing.origin));
   statement.set_keeps_geometry(listing.keeps_geometry);
@@ -232,7 +239,8 @@ std::optional<wire::Statement> genuine_statement(const dht::Entry& entry) {
   if (!name || !statement.ParseFromArray(entry.value.data(), static_cast<int>(entry.value.size())) ||
       statement.publisher().size() != sizeof(PublisherId) || name->publisher != layout::tag_of(statement.publisher()) ||
       !is_signed_by(ByteReader(statement.publisher()).read<PublisherId>(), signed_bytes(entry, statement),
-                    statement.signature())) {
+                    statement.signature()) ||
+      !has_genuine_lenders(entry, statement)) {
     return std::nullopt;
   }
   if (statement.removed()) {

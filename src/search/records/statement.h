@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "dht/entry.h"
+#include "search/records/listing_parts.h"
 #include "search/records/new_record.h"
 #include "search/records/records.pb.h"
 
@@ -21,6 +22,8 @@ struct NewListing {
   std::optional<Rank> published;
   // Of the last write that decided whether the thumbnail is withdrawn.
   Stamp withdrawal_stamp = Stamp::none;
+  // Without them it counts as giving every part.
+  std::optional<PartStamps> part_stamps;
   // Of the live listing from which it keeps what was left out.
   dht::Version amends = dht::Version::none;
   // Of that listing too.
@@ -104,8 +107,6 @@ Rank published_rank_of(const wire::Statement& listing, dht::Version stored_at);
 // The statement as it may be stored under any version of any network: without all that speaks of this network's
 // versions, or of the one write that brought it.
 wire::Statement portable(const wire::Statement& statement, dht::Version stored_at);
-// The encoded label, with a withdrawal that a merge has added.
-std::string shown_label(const wire::Statement& listing);
 
 // Nothing unless the entry was made by one of the above, with the key of the publisher that its name gives.
 std::optional<wire::Statement> genuine_statement(const dht::Entry& entry);

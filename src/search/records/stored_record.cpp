@@ -40,6 +40,7 @@ void describe_live(wire::Statement statement, StoredListing& listing) {
   listing.origin = statement.origin() != 0 ? dht::Version{statement.origin()} : listing.version;
   listing.published = published_rank_of(statement, listing.version);
   listing.withdrawal_stamp = Stamp{statement.withdrawal_stamp()};
+  listing.part_stamps = part_stamps_of(statement);
   listing.unless_removed = statement.unless_removed();
   listing.keeps_nothing = statement.keeps_nothing();
   if (statement.has_spared_from()) {
@@ -52,7 +53,12 @@ void describe_live(wire::Statement statement, StoredListing& listing) {
   if (statement.withdrawn_by_merge()) {
     listing.thumbnail = layout::tag_of("");
   } else if (statement.has_thumbnail()) {
-    listing.thumbnail = layout::Tag{statement.thumbnail()};
+    listing.thumbnail = layout::Tag{source_of(statement, kThumbnailPart).thumbnail()};
+  }
+  if (!statement.lenders().empty()) {
+    const std::string shown = listing.encoded_label + std::string(bytes_of(listing.part_stamps));
+    // Below every version that is handed out, so whatever ends the listing outranks this too.
+    listing.rank.version = dht::Version{static_cast<uint64_t>(layout::tag_of(shown)) >> (64 - dht::kTicketBits)};
   }
 }
 
@@ -293,6 +299,7 @@ OwnListing StoredRecord::as_own(storage::DiskStore& store, const StoredListing& 
           .origin = listing.origin,
           .published = listing.published,
           .withdrawal_stamp = listing.withdrawal_stamp,
+          .part_stamps = listing.part_stamps,
           .turn = listing.turn,
           .emptied_at = listing.emptied_at,
           .edits = listing.edits};

@@ -18,7 +18,8 @@ struct StoredListing {
   layout::Slot slot;
   // While it is live, its own. Otherwise that of the tombstone or fence that ended it.
   dht::Version version{};
-  // Its own, or that of the highest tombstone that covers it. The fence has none.
+  // Its own, or that of the highest tombstone that covers it. The fence has none. Clients know a listing by it, so
+  // one that shows borrowed parts has a digest of those for a version.
   Rank rank;
   // The signed listing, or the tombstone that ended it, as it may be stored at `version`. Empty if the fence did.
   std::string statement;
@@ -44,6 +45,7 @@ struct StoredListing {
   // The rest is as in NewListing.
   Rank published;
   Stamp withdrawal_stamp = Stamp::none;
+  PartStamps part_stamps{};
   bool unless_removed = false;
   bool keeps_nothing = false;
   std::optional<dht::Key> spared_from;

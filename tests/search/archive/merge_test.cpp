@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "tests/search/archive/backed_up_network.h"
 
 namespace mosaic::search {
@@ -35,6 +33,11 @@ class Forks : public testing::Test {
     }
   }
 
+  static OwnListing own_listing(BackedUpNetwork& side, uint32_t number) {
+    Publisher& publisher = side.node(kOurs).publisher();
+    return side.world.run(publisher.read_own(id_of(picture(number)), {}, side.soon()))->own.listings.at(0);
+  }
+
   BackedUpNetwork one{1};
   BackedUpNetwork other{2};
 };
@@ -47,24 +50,97 @@ TEST_F(Forks, TheLaterEditStands) {
   expect_after_merging({"a=last"}, "thumbnail");
 }
 
-// An open bug: journal/bugs/merge-takes-all-texts-from-one-side.md
 TEST_F(Forks, EditsOfDifferentTextsBothStand) {
   then(one).edit(1, {.name = "a", .title = "new"});
   then(other).edit(1, {.name = "a", .rights = "CC0"});
-  one.restore(other.back_up());
-  const Label merged = one.read(id_of(picture(1))).listings.at(0).label;
-  EXPECT_EQ(merged.rights, "CC0");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(merged.title, "new"), "old");
+  expect_after_merging({"a=new"}, "thumbnail");
+  then(other).edit(1, {.name = "a", .title = ""});
+  then(one).edit(1, {.name = "a", .url = "u"});
+  expect_after_merging({"a="}, "thumbnail");
+  for (BackedUpNetwork* side : {&one, &other}) {
+    EXPECT_EQ(own_listing(*side, 1).label, Label("a", "", "u", "CC0"));
+    EXPECT_EQ(side->restore(one.back_up()).taken, 0);
+  }
 }
 
-// An open bug: journal/bugs/merge-takes-all-texts-from-one-side.md
 TEST_F(Forks, APublishWithoutTextsErasesNothingThatOnlyTheOtherSideHas) {
   then(one).add(2, {.name = "b", .title = "kept", .withdraws_thumbnail = true});
   then(other).add(2, {.name = "b", .unless_removed = true});
+  then(other).add(2, {.name = "b", .url = "u"});
   other.restore(one.back_up());
-  const Label merged = other.read(id_of(picture(2))).listings.at(0).label;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(merged.title, "kept"), "title");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(merged.thumbnail_withdrawn), "thumbnail_withdrawn");
+  EXPECT_EQ(own_listing(other, 2).label, Label("b", "kept", "u", "", true));
+  EXPECT_EQ(other.thumbnail(2), "");
+}
+
+TEST_F(Forks, AnEditUndoesNoReturnOfTheThumbnail) {
+  then(one).edit(1, {.name = "a", .withdraws_thumbnail = true});
+  expect_after_merging({"a=old"}, "");
+  then(one).add(1, {.name = "a", .withdraws_thumbnail = false});
+  then(other).edit(1, {.name = "a", .title = "edited"});
+  expect_after_merging({"a=edited"}, "thumbnail");
+}
+
+TEST_F(Forks, OfTextsThatReplacementsTookOverTheLaterGivenStands) {
+  then(one).edit(1, {.name = "a", .title = "new"});
+  ASSERT_TRUE(then(one).replace(kOurs, picture(2), {.name = "a"}));
+  ASSERT_TRUE(then(other).replace(kOurs, picture(2), {.name = "a"}));
+  other.restore(one.back_up());
+  EXPECT_EQ(other.catalogue(), Texts{"a=new"});
+}
+
+TEST_F(Forks, NoTextOrWithdrawalReturnsFromBeforeARemoval) {
+  for (const std::optional<std::string>& name : {std::optional<std::string>("a"), {}}) {
+    then(one).edit(1, {.name = "a", .title = "removed", .withdraws_thumbnail = true});
+    const Backup before = one.back_up();
+    then(one).end(1, name);
+    then(one).add(1, {.name = "a"});
+    EXPECT_EQ(one.restore(before).taken, 0);
+    expect_after_merging({"a="}, "thumbnail");
+  }
+}
+
+TEST_F(Forks, ARemovalThatIsMergedLastStillErasesTheEarlierText) {
+  for (const uint32_t number : {2, 3}) {
+    then(one).add(number, {.name = "b", .title = "removed"});
+    const Backup before = one.back_up();
+    then(one).end(number, number == 2 ? std::optional<std::string>("b") : std::nullopt);
+    then(other).add(number, {.name = "b"});
+    other.restore(before);
+    EXPECT_EQ(other.texts(number), Texts{"b=removed"});
+    other.restore(one.back_up());
+    other.restore(before);
+    EXPECT_EQ(other.texts(number), Texts{"b="});
+    EXPECT_EQ(other.thumbnail(number), "thumbnail");
+  }
+}
+
+TEST_F(Forks, PreconditionsNoticeAMergedText) {
+  then(one).edit(1, {.name = "a", .title = "new"});
+  then(other).edit(1, {.name = "a", .rights = "CC0"});
+  const Rank seen = own_listing(other, 1).rank;
+  other.restore(one.back_up());
+  Publisher& publisher = other.node(kOurs).publisher();
+  const ImageId id = id_of(picture(1));
+  EXPECT_FALSE(other.world.run(publisher.amend(id, {.name = "a", .title = "", .seen = std::set{seen}}, other.soon())));
+  EXPECT_FALSE(other.world.run(publisher.supersede(id, "a", seen, other.soon())));
+  EXPECT_EQ(other.texts(1), Texts{"a=new"});
+  EXPECT_TRUE(other.world.run(publisher.supersede(id, "a", own_listing(other, 1).rank, other.soon())));
+  expect_after_merging({}, "");
+}
+
+TEST_F(Forks, ABorrowedTextCannotBeForged) {
+  then(one).edit(1, {.name = "a", .title = "signed"});
+  then(other).edit(1, {.name = "a", .rights = "CC0"});
+  other.restore(one.back_up());
+  size_t forged = 0;
+  for (const CopiedItem& item : other.back_up()) {
+    if (std::string bytes = item.entries.bytes(); bytes.find("signed") != std::string::npos) {
+      const CopiedItem changed{item.lineage, *dht::Batch::parse(bytes.replace(bytes.find("signed"), 6, "forged"))};
+      EXPECT_FALSE(one.world.run(one.node(kOurs).restorer().absorb(changed, one.soon())));
+      ++forged;
+    }
+  }
+  EXPECT_EQ(forged, 2);
 }
 
 TEST_F(Forks, AnEditUndoesNoRemovalById) {

@@ -111,6 +111,8 @@ TEST_F(Ranks, OnlyAWriteThatWouldBringBackAListingCountsAsPublishingIt) {
 
 TEST_F(Ranks, AWithdrawalKeepsItsOwnStamp) {
   ASSERT_TRUE(network.publish(kSlow, image, {.name = "a"}));
+  EXPECT_EQ(stored().withdrawal_stamp, Stamp::none);
+  ASSERT_TRUE(network.publish(kSlow, image, {.name = "a", .withdraws_thumbnail = false}));
   const Stamp first = stored().rank.stamp;
   ASSERT_TRUE(network.publish(kSlow, image, {.name = "a"}));
   EXPECT_EQ(stored().withdrawal_stamp, first);
