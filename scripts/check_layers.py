@@ -27,7 +27,7 @@ FOLDERS = {
         "recovery",
     ],
     "index": ["vocabulary", "postings", "upkeep"],
-    "search": ["records", "notes", "archive", "query", "forks"],
+    "search": ["records", "notes", "archive", "query", "forks", "guests"],
     "tools": ["cluster", "load"],
 }
 

@@ -321,6 +321,8 @@ Admission& Dht::admission() { return parts_->admission; }
 
 void Dht::add_write_guard(WriteGuard guard) { parts_->replicator.add_write_guard(std::move(guard)); }
 
+void Dht::set_guest_guard(GuestGuard guard) { parts_->replicator.set_guest_guard(std::move(guard)); }
+
 void Dht::add_foreground_write_guard(WriteGuard guard) {
   parts_->replicator.add_foreground_write_guard(std::move(guard));
 }

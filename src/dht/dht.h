@@ -115,6 +115,7 @@ struct Holding {
 
 // Runs at the first holder before it stores an entry. A reason refuses all of that write's entries under the key.
 using WriteGuard = std::function<std::optional<std::string>(const Entry&)>;
+using GuestGuard = std::function<std::optional<std::string>(const Entry&, const Batch& whole_write)>;
 
 // What a peer holds and does, counted over all its ranges.
 struct Load {
@@ -212,6 +213,8 @@ class Dht {
   void add_write_guard(WriteGuard guard);
   // Runs after those, and not for `background` writes, whose writers acknowledge nothing to a client.
   void add_foreground_write_guard(WriteGuard guard);
+  // Runs for a guest's entries under the keys that no other guard has refused.
+  void set_guest_guard(GuestGuard guard);
   // The epoch in which this peer is the key's first holder, if it is.
   std::optional<Epoch> leads(Key key) const;
   std::optional<Holding> holding(Key key) const;

@@ -30,6 +30,7 @@ struct Index::Parts {
 
   storage::DiskStore& store;
   IsMending is_mending = [](Word /*word*/) { return false; };
+  Delegate delegate;
   SharedVocabulary vocabulary;
   TrafficMeter traffic;
   LookupService lookup_service;
@@ -55,6 +56,9 @@ SharedVocabulary& Index::shared_vocabulary() { return parts_->vocabulary; }
 
 Task<bool> Index::save(dht::Key image, dht::Version version, const std::vector<storage::PostingValue>& values,
                        const Filing& filing, dht::WriteOptions options) {
+  if (auto delegated = parts_->delegate ? parts_->delegate(image, version, options.deadline) : std::nullopt) {
+    return std::move(*delegated);
+  }
   std::vector<RoutedPosting> postings;
   postings.reserve(values.size());
   for (const storage::PostingValue& value : values) {
@@ -63,6 +67,8 @@ Task<bool> Index::save(dht::Key image, dht::Version version, const std::vector<s
   }
   return parts_->writer.write(std::move(postings), options);
 }
+
+void Index::save_through(Delegate delegate) { parts_->delegate = std::move(delegate); }
 
 Task<bool> Index::erase(dht::Key image, dht::Version version, const std::vector<vision::Code>& codes,
                         const Filing& filing, dht::WriteOptions options) {

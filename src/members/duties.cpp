@@ -36,13 +36,16 @@ Duties::Duties(Member& member, Peer peer)
       peer_(std::move(peer)),
       sources_(peer_.runtime, peer_.dht, papers_, peer_.contacts),
       roll_(peer_.runtime, peer_.rpc, peer_.dht.directory(), papers_, /*is_new=*/peer_.dht.lineage().root() == 0),
+      invites_(peer_.dht, peer_.store),
       warden_(peer_.runtime, peer_.rpc, peer_.dht, papers_, roll_),
       eraser_(peer_.runtime.clock, peer_.dht, peer_.store, ledger().blocks()),
       last_moment_(peer_.runtime.clock) {
   papers_.on_change([this] { note_change(); });
   member.exchange().on_refusal([this] { note_refusal(); });
   member.exchange().set_sources(&sources_);
-  member.sponsor().before_admitting([this] { return knows_all_orders(); });
+  member.sponsor().before_admitting([this] { return knows_all_orders(); }, &invites_);
+  member.follow_level([this] { return peer_.dht.level(); });
+  guard_cut_claims(peer_.dht, peer_.store);
   if (member.role() != Role::hold) {
     peer_.dht.directory().stop_disputing();
   }
@@ -56,7 +59,8 @@ Duties::~Duties() {
   papers_.on_change([] {});
   member_.exchange().on_refusal([] {});
   member_.exchange().set_sources(nullptr);
-  member_.sponsor().before_admitting(nullptr);
+  member_.sponsor().before_admitting(nullptr, nullptr);
+  member_.follow_level(nullptr);
 }
 
 void Duties::note_change() {
@@ -103,11 +107,21 @@ void Duties::note_refusal() {
   last_moment_.set(peer_.runtime.clock.now() + time_left, [this] { end(); });
 }
 
+// Those that are cut count as peers for some seconds more.
+bool Duties::is_needed_after_the_cuts() const {
+  const dht::Directory& directory = peer_.dht.directory();
+  const size_t cut = std::ranges::count_if(papers_.bans().cut, [&](const Dismissed& holder) {
+    const dht::PeerRow* row = directory.peers().find(holder.peer);
+    return holder.peer != directory.self().id && row != nullptr && row->alive();
+  });
+  return cut > 0 && directory.peer_count() <= dht::kMinCopies + cut;
+}
+
 Task<> Duties::hand_over() {
   Clock& clock = peer_.runtime.clock;
   peer_.runtime.log.warn("this peer is no longer a member, so it hands over what it holds");
   co_await Sleep(clock, 0s);
-  while (co_await peer_.dht.leave(clock.now() + kHandoverTime)) {
+  while (is_needed_after_the_cuts() || co_await peer_.dht.leave(clock.now() + kHandoverTime)) {
     co_await Sleep(clock, kRetryDelay);
   }
   co_await roll_.pass_on();
@@ -258,11 +272,35 @@ Task<std::optional<Failure>> Duties::enforce(const Order* order, Time deadline) 
   if (!ledger().has(order->id()) || !ledger().fulfils(text.block())) {
     co_return overtaken();
   }
-  if (text.has_expulsion()) {
-    co_await Sleep(clock,
-                   std::max(papers_.key_made() + TrafficKeys::kStandsAloneAfter + kLagOfOthers - clock.now(), 0us));
+  if (!text.has_expulsion()) {
+    co_return std::nullopt;
   }
+  const auto key_stands_at = [this] { return papers_.key_made() + TrafficKeys::kStandsAloneAfter + kLagOfOthers; };
+  // A network that saves nothing must still be able to expel.
+  const bool is_urgent = text.expulsion().at_once();
+  const Time given_up_at = is_urgent ? std::max(key_stands_at(), clock.now() + kRetryDelay) : latest;
+  if (!co_await end_invites(&text.expulsion(), given_up_at) && !is_urgent) {
+    co_return Failure{Failure::Kind::busy,
+                      "the order is in force, but the network could not save that it ends the invites of the "
+                      "expelled, so a sponsor that is cut off might admit them again; it is safe to repeat"};
+  }
+  co_await Sleep(clock, std::max(key_stands_at() - clock.now(), 0us));
   co_return std::nullopt;
+}
+
+Task<bool> Duties::end_invites(const wire::Order::Expulsion* expulsion, Time deadline) {
+  if (expulsion->members().empty() || peer_.dht.level() < kLevelOfInviteBook) {
+    co_return true;
+  }
+  const dht::Directory& directory = peer_.dht.directory();
+  const std::vector<Sighting> roll = co_await roll_.ask(directory.peers_near({}, directory.peer_count()));
+  std::vector<Standing> expelled;
+  for (const Sighting& seen : roll) {
+    if (set_contains(expulsion->members(), seen.standing.member)) {
+      expelled.push_back(seen.standing);
+    }
+  }
+  co_return co_await invites_.save_expelled(std::move(expelled), deadline);
 }
 
 }  // namespace mosaic::members

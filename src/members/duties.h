@@ -1,6 +1,7 @@
 #pragma once
 
 #include "members/expulsion_draft.h"
+#include "members/invite_book.h"
 #include "members/member.h"
 #include "members/seconders.h"
 #include "members/thumbnail_eraser.h"
@@ -63,11 +64,14 @@ class Duties {
   // For orders that do harm if this peer's view of the network is out of date.
   Task<std::optional<search::Failure>> ask_for_objections(const Order* order, Support support);
   Task<std::optional<search::Failure>> enforce(const Order* order, Time deadline);
+  // Saves in the network that the invites of those whom it names admit nobody else.
+  Task<bool> end_invites(const wire::Order::Expulsion* expulsion, Time deadline);
   Task<Support> seconders_by(Time deadline);
   Task<bool> knows_all_orders();
   void note_change();
   void note_refusal();
   void review_standings();
+  bool is_needed_after_the_cuts() const;
   Task<> hand_over();
   Task<> start_again();
   void end();
@@ -77,6 +81,7 @@ class Duties {
   Peer peer_;
   Sources sources_;
   Roll roll_;
+  InviteBook invites_;
   Warden warden_;
   ThumbnailEraser eraser_;
   Timer last_moment_;

@@ -4,7 +4,12 @@
 #include "dht/routing.pb.h"
 #include "dht/routing_methods.h"
 #include "index/services.h"
+#include "members/cut_claim.h"
+#include "members/invite_book.h"
 #include "members/roll.h"
+#include "search/guests/deputy.h"
+#include "search/guests/guest_guard.h"
+#include "search/records/layout.h"
 #include "storage/posting.h"
 
 namespace mosaic::members {
@@ -32,48 +37,73 @@ constexpr std::array kOpenToAll{dht::kFetchMethod.id,
                                 kAskAge,
                                 kPing,
                                 kReport};
-constexpr std::array kOpenToPublishers{method::kInquiry.id, kRestore, kBackUp};
+constexpr std::array kOpenToPublishers{method::kInquiry.id, kRestore, kBackUp, search::Deputy::kSavePostings.id};
 
-bool all_entries(const std::string& entries, const std::function<bool(const dht::Entry&)>& is_allowed) {
+// Fences, marks of repairs, words' rival plans, and this layer's own.
+constexpr std::array kKindsOfHolders{search::layout::kFenceKind, search::layout::kRepairKind, 'y', kCutClaimKind,
+                                     kInviteUseKind};
+
+enum class Way : uint8_t { direct, through_a_hub, past_guards };
+
+bool may_write(const dht::Entry& entry, Way way, dht::Level level) {
+  if (entry.name.starts_with(storage::kPostingKind)) {
+    return level < search::kLevelOfDeputies;
+  }
+  // Words are imported, split and merged by offering their endings. A publish's trial of a range is too short for one.
+  const bool offers_a_plan = entry.name == storage::kEndingName && entry.value.size() > 1;
+  return way != Way::past_guards && !offers_a_plan &&
+         std::ranges::none_of(kKindsOfHolders, [&](char kind) { return entry.name.starts_with(kind); }) &&
+         (way == Way::direct || !search::is_guarded_against_guests(entry));
+}
+
+// A guest's searches delete the leftovers that they meet. Nothing depends on that, so those are only taken out.
+bool screen_entries(std::string& entries, Way way, dht::Level level) {
   const std::optional<dht::Batch> batch = dht::Batch::parse(entries);
   if (!batch) {
     return false;
   }
+  dht::Batch kept;
   for (const dht::Entry& entry : *batch) {
-    if (!is_allowed(entry)) {
+    if (may_write(entry, way, level)) {
+      kept.add(entry);
+    } else if (!entry.name.starts_with(storage::kPostingKind) || !entry.value.empty()) {
       return false;
     }
   }
+  entries = kept.bytes();
   return true;
 }
 
-// Words are imported, split and merged by offering their endings. A guard lets no empty one be stored.
-bool offers_no_plan(const dht::Entry& entry) { return entry.name != storage::kEndingName || entry.value.empty(); }
-
-bool is_plain_write(uint32_t id, const std::string& body) {
+bool screen_write(uint32_t id, std::string& body, dht::Level level) {
   dht::wire::WriteRequest write;
-  return (id == method::kWrite.id || id == method::kBackgroundWrite.id) && write.ParseFromString(body) &&
-         std::ranges::all_of(write.parts(), [](const dht::wire::WriteRequest::Part& part) {
-           const bool is_unguarded = part.past_guards() && !part.wants_version();
-           return all_entries(part.entries(), [=](const dht::Entry& entry) {
-             return is_unguarded ? entry.name.starts_with(storage::kPostingKind) : offers_no_plan(entry);
-           });
-         });
+  if ((id != method::kWrite.id && id != method::kBackgroundWrite.id) || !write.ParseFromString(body)) {
+    return false;
+  }
+  for (dht::wire::WriteRequest::Part& part : *write.mutable_parts()) {
+    part.set_from_guest(true);
+    const Way way = part.past_guards() && !part.wants_version() ? Way::past_guards : Way::direct;
+    if (!screen_entries(*part.mutable_entries(), way, level)) {
+      return false;
+    }
+  }
+  return write.SerializeToString(&body);
 }
 
-bool may_publisher_ask(uint8_t id, const std::string& body) {
+bool may_publisher_ask(uint8_t id, std::string& body, dht::Level level) {
   if (dht::wire::Relay relay; id == method::kRelay.id) {
-    return relay.ParseFromString(body) && is_plain_write(relay.method(), relay.body());
+    return relay.ParseFromString(body) && screen_write(relay.method(), *relay.mutable_body(), level) &&
+           relay.SerializeToString(&body);
   }
   if (dht::wire::HubWrite write; id == method::kHubWrite.id) {
-    return write.ParseFromString(body) && all_entries(write.entries(), offers_no_plan);
+    return write.ParseFromString(body) && screen_entries(*write.mutable_entries(), Way::through_a_hub, level) &&
+           write.SerializeToString(&body);
   }
-  return std::ranges::count(kOpenToPublishers, id) > 0 || is_plain_write(id, body);
+  return std::ranges::count(kOpenToPublishers, id) > 0 || screen_write(id, body, level);
 }
 
 }  // namespace
 
-bool may_ask(Role guest, uint8_t method, std::string& body) {
+bool may_ask(Role guest, uint8_t method, std::string& body, dht::Level level) {
   if (dht::wire::News news; method == dht::kNewsMethod.id && news.ParseFromString(body)) {
     news.clear_facts();
     news.set_link(dht::wire::News::VISIT);
@@ -84,7 +114,8 @@ bool may_ask(Role guest, uint8_t method, std::string& body) {
   if (method == method::kOffer.id) {
     return body.empty();  // It only samples the load.
   }
-  return std::ranges::count(kOpenToAll, method) > 0 || (guest == Role::publish && may_publisher_ask(method, body));
+  return std::ranges::count(kOpenToAll, method) > 0 ||
+         (guest == Role::publish && may_publisher_ask(method, body, level));
 }
 
 }  // namespace mosaic::members

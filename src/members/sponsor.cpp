@@ -16,6 +16,10 @@ constexpr int kMaxTickets = 10'000;
 constexpr std::chrono::seconds kKeepExpired = 24h * 30;
 constexpr Duration kSaveTime = 3s;
 constexpr Duration kCallTime = 5s;
+// With the time to catch up, these fit a call.
+constexpr Duration kTimeToReadUses = 1500ms;
+constexpr Duration kWaitForSavedUses = 500ms;
+constexpr Duration kTimeToSaveUses = 10min;
 // Enough for the sponsor to restart.
 constexpr int kTries = 6;
 
@@ -132,25 +136,39 @@ Task<> Sponsor::answer(transport::Request request) {
     co_return;
   }
   bool knows_all_orders = true;
+  std::optional<InviteUses> saved = InviteUses();
   if (catch_up_) {
     knows_all_orders = co_await catch_up_();
+    saved = co_await book_->read(invite, runtime_.clock.now() + kTimeToReadUses);
   }
   // Tickets may have come and gone meanwhile.
   ticket = all.begin() + place_of(invite);
   if (ticket == all.end()) {
     co_return;
   }
+  const bool is_current = knows_all_orders && saved;
+  const InviteUses uses = std::move(saved).value_or(InviteUses());
+  const auto own = list_in<MemberId>(ticket->members());
+  std::vector<MemberId> members(own.begin(), own.end());
+  members.insert(members.end(), uses.members.begin(), uses.members.end());
+  ticket->set_members(pack_set(std::move(members)));
   const Card card = card_of(*ticket, *key);
   wire::Welcome welcome;
-  welcome.set_refusal(refusal_of(*ticket, card.member()));
+  welcome.set_refusal(uses.has_ended ? wire::Welcome::ENDED : refusal_of(*ticket, card.member()));
   if (welcome.refusal() == wire::Welcome::NONE) {
     if (!has_used(*ticket, card.member())) {
       // An earlier user may have been expelled. A first use is safe, and lets a last survivor find company.
-      if (!knows_all_orders && !ticket->members().empty()) {
+      if (!is_current && !ticket->members().empty()) {
         co_return;
       }
       append(*ticket->mutable_members(), card.member());
       file_.save_after(0s);
+    }
+    std::vector<MemberId> unsaved;
+    std::ranges::copy_if(list_in<MemberId>(ticket->members()), std::back_inserter(unsaved),
+                         [&](const MemberId& member) { return !uses.members.contains(member); });
+    if (book_ != nullptr) {
+      co_await have_uses_saved(invite, std::move(unsaved));
     }
     // A restart must not forget a use.
     if (!co_await file_.is_saved_by(runtime_.clock.now() + kSaveTime)) {
@@ -161,6 +179,19 @@ Task<> Sponsor::answer(transport::Request request) {
     welcome.set_mandate(std::string(bytes_of(papers_.ledger().mandate())));
   }
   request.reply(seal_under(secret, welcome.SerializeAsString(), runtime_.random));
+}
+
+Future<> Sponsor::have_uses_saved(InviteId invite, std::vector<MemberId> members) {
+  Clock& clock = runtime_.clock;
+  const Promise<> done(clock);
+  const auto save = [](Clock* clock, Task<bool> saving, Promise<> done) -> Task<> {
+    Timer patience(*clock);
+    patience.set(clock->now() + kWaitForSavedUses, [done] { done.set(); });
+    co_await saving;
+    done.set();
+  };
+  answering_.spawn(save(&clock, book_->save_uses(invite, std::move(members), clock.now() + kTimeToSaveUses), done));
+  return done.future();
 }
 
 Task<search::Outcome<Admission>> redeem(Runtime* runtime, Ticket ticket, Seed seed, Address sponsor) {

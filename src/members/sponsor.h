@@ -1,5 +1,6 @@
 #pragma once
 
+#include "members/invite_book.h"
 #include "members/lobby.h"
 #include "members/papers.h"
 #include "search/outcome.h"
@@ -25,9 +26,10 @@ class Sponsor {
   bool has_made(const InviteId& invite) const { return place_of(invite) < tickets_.tickets_size(); }
   // `catch_up` fetches the orders that this peer has missed, and is false if no holder could tell. Setting it drops
   // the requests that are under way.
-  void before_admitting(std::function<Task<bool>()> catch_up) {
+  void before_admitting(std::function<Task<bool>()> catch_up, InviteBook* book) {
     answering_.cancel_all();
     catch_up_ = std::move(catch_up);
+    book_ = book;
   }
 
  private:
@@ -36,12 +38,15 @@ class Sponsor {
   Card card_of(const wire::TicketsFile::Ticket& ticket, const PublicKey& key = {}) const;
   wire::Welcome::Refusal refusal_of(const wire::TicketsFile::Ticket& ticket, const MemberId& joiner) const;
   Task<> answer(transport::Request request);
+  // Waits a moment for the network to save them. One that lacks holders does so once they have joined.
+  Future<> have_uses_saved(InviteId invite, std::vector<MemberId> members);
 
   Runtime& runtime_;
   const Papers& papers_;
   wire::TicketsFile tickets_;
   KeptFile file_;
   std::function<Task<bool>()> catch_up_;
+  InviteBook* book_ = nullptr;
   TaskScope answering_;
 };
 

@@ -14,6 +14,12 @@ namespace {
 constexpr Duration kGapBetweenCuts = 1s;
 // Each holder waits up to a second longer for every holder that there is, so about one steps in each second.
 constexpr Duration kStepInAfter = 10s;
+// Enough for the claims' range to drop a silent holder.
+constexpr Duration kClaimTime = 6s;
+// An order spreads ahead of its claim. One that has not come by then was lost or revoked.
+constexpr Duration kOrderFollowsClaimWithin = 10s;
+
+std::set<dht::PeerId> cut_peers(const Bans& bans) { return Bans{.cut = bans.cut}.dismissed_peers(); }
 
 template <typename Ids>
 void add_ids(Ids& ids, const std::vector<dht::PeerInfo>& peers) {
@@ -71,11 +77,11 @@ Task<bool> Warden::cut_once() {
   }
   Bans bans = before;
   std::ranges::copy(ledger.expulsions() | std::views::keys, std::inserter(bans.expulsions, bans.expulsions.end()));
+  const bool is_urgent = std::ranges::any_of(ledger.expulsions(), [&](const auto& order) {
+    return !before.expulsions.contains(order.first) && order.second.expulsion().at_once();
+  });
   if (bans.expulsions != before.expulsions) {
     const Census found = co_await census();
-    const bool is_urgent = std::ranges::any_of(ledger.expulsions(), [&](const auto& order) {
-      return !before.expulsions.contains(order.first) && order.second.expulsion().at_once();
-    });
     if (!found.knows_all_holders() && !is_urgent) {
       co_return false;
     }
@@ -86,8 +92,6 @@ Task<bool> Warden::cut_once() {
       }
     }
   }
-  const std::vector<wire::Seats::Range> ranges = co_await ranges_at_stake(bans.dismissed_peers());
-
   Bans at_once;
   for (const auto& [id, order] : ledger.expulsions()) {
     if (order.expulsion().at_once()) {
@@ -95,7 +99,9 @@ Task<bool> Warden::cut_once() {
     }
   }
   bans = bans.joined_with(at_once, ledger);
-  cut_what_can_go(bans, ranges, std::bind_front(&Warden::is_down, this), dht_.directory().peers().owing_records());
+  if (!co_await choose_cuts(&bans, is_urgent)) {
+    co_return false;
+  }
   // Another's cut meanwhile would make this one's counts wrong.
   if (papers_.digest() != digest || before.covers(bans, ledger)) {
     co_return false;
@@ -105,6 +111,53 @@ Task<bool> Warden::cut_once() {
   runtime_.log.info(
       fmt::format("made a new key for an expulsion; expelled holders that are still needed: {}", bans.spared.size()));
   co_return true;
+}
+
+Task<bool> Warden::choose_cuts(Bans* bans, bool is_urgent) {
+  const std::set<dht::PeerId> dismissed = bans->dismissed_peers();
+  std::vector<wire::Seats::Range> ranges = co_await ranges_at_stake(dismissed);
+  const Time deadline = runtime_.clock.now() + kClaimTime;
+  for (CutClaim last;;) {
+    Bans wanted = *bans;
+    const auto is_lost = [&](dht::PeerId id) {
+      return is_down(id) || (last.holders.contains(id) && dismissed.contains(id));
+    };
+    cut_what_can_go(wanted, ranges, is_lost, dht_.directory().peers().owing_records());
+    if (dht_.level() < kLevelOfCutClaims || std::ranges::includes(bans->cut, wanted.cut)) {
+      *bans = std::move(wanted);
+      co_return true;
+    }
+    // Those whom it need not shut out at once are spared until the next try.
+    if (is_urgent || runtime_.clock.now() >= deadline) {
+      co_return true;
+    }
+    std::set<dht::PeerId> claimed = cut_peers(wanted);
+    std::ranges::set_intersection(last.holders, wanted.dismissed_peers(), std::inserter(claimed, claimed.end()));
+    const Claiming outcome = co_await claim_cut(&dht_, &last, std::move(claimed), deadline);
+    if (outcome == Claiming::won) {
+      *bans = std::move(wanted);
+    }
+    if (outcome != Claiming::overtaken) {
+      co_return true;
+    }
+    if (awaits_order_of(last, dismissed)) {
+      co_return false;
+    }
+  }
+}
+
+bool Warden::awaits_order_of(const CutClaim& claim, const std::set<dht::PeerId>& dismissed) {
+  const auto& routes = dht_.directory().routes();
+  bool names_another_holder = false;
+  routes.rows().ascend({}, [&](const dht::RouteRow& row) {
+    names_another_holder = std::ranges::any_of(
+        routes.holders(row), [&](dht::PeerId id) { return claim.holders.contains(id) && !dismissed.contains(id); });
+    return !names_another_holder;
+  });
+  if (names_another_holder && std::exchange(strange_claim_, claim.version) != claim.version) {
+    strange_since_ = runtime_.clock.now();
+  }
+  return names_another_holder && runtime_.clock.now() < strange_since_ + kOrderFollowsClaimWithin;
 }
 
 // Routes name no witnesses. But a range whose four holders all stay keeps its copies and its majority anyway.

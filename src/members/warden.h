@@ -2,6 +2,7 @@
 
 #include "dht/dht.h"
 #include "members/census.h"
+#include "members/cut_claim.h"
 
 namespace mosaic::members {
 
@@ -25,6 +26,9 @@ class Warden {
   bool has_work() const;
   Task<> watch();
   Task<bool> cut_once();
+  // Moves those that can go from `spared` to `cut`. False if another's cut is under way, whose order has yet to come.
+  Task<bool> choose_cuts(Bans* bans, bool is_urgent);
+  bool awaits_order_of(const CutClaim& claim, const std::set<dht::PeerId>& dismissed);
   // The ranges that may suffer from the loss of those holders.
   Task<std::vector<wire::Seats::Range>> ranges_at_stake(std::set<dht::PeerId> dismissed);
   bool is_down(dht::PeerId peer) const;
@@ -37,6 +41,9 @@ class Warden {
   Roll& roll_;
   // Of the last key that this peer made.
   uint64_t own_fingerprint_ = 0;
+  // The last that named a holder whom no known order expels.
+  dht::Version strange_claim_ = dht::Version::none;
+  Time strange_since_;
   TaskScope watching_;
 };
 

@@ -2,10 +2,13 @@
 
 #include "dht/directory/directory.h"
 #include "search/forks/hand_in.h"
+#include "search/guests/deputy.h"
+#include "search/guests/guest_guard.h"
 #include "search/notes/note_holder.h"
 #include "search/records/finisher.h"
 #include "search/records/leftover_sweep.h"
 #include "search/records/recovery_repair.h"
+#include "transport/keyring.h"
 
 namespace mosaic::search {
 
@@ -30,6 +33,8 @@ struct Node::Parts {
         catalogues(runtime.clock, dht, store, repair_marks),
         notes(runtime.clock, dht, store, options.publisher_seed),
         finisher(runtime, dht, store, index),
+        deputy(runtime, rpc, dht, store, index,
+               options.keyring != nullptr && options.keyring->is_guest(options.keyring->incarnation())),
         absorber(runtime, rpc, dht, store, index, finisher),
         restorer(dht, absorber, notes, catalogues, PublisherKey(options.publisher_seed).id()),
         backups(runtime, rpc, dht, store, repair_marks),
@@ -39,6 +44,7 @@ struct Node::Parts {
         hand_in(runtime, dht, store, restorer, traces, notices),
         publisher(runtime, dht, index, records, catalogues, options.publisher_seed),
         searcher(runtime, dht.admission(), dht.directory(), dht.reads(), index, records, blocks) {
+    guard_against_guests(dht, store);
     rpc.limit_upload(options.upload_bytes_per_second);
     dht.admission().limit_upload(options.upload_bytes_per_second);
     repair_marks.also_mend_while([this](dht::Range keys) { return notices.is_awaited(keys); });
@@ -57,6 +63,7 @@ struct Node::Parts {
   CatalogueReader catalogues;
   Notes notes;
   Finisher finisher;
+  Deputy deputy;
   Absorber absorber;
   Restorer restorer;
   BackupReader backups;

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "dht/config.h"
 #include "tests/members/community.h"
 
@@ -41,7 +39,22 @@ class Expulsions : public Community {
     return peer.node && !peers[0].papers->bans().shuts_out({peer.papers->card().standing()}, peers[0].ledger());
   }
 
+  // Each at another of the first.
+  void expel_the_last_side_by_side(size_t count) {
+    std::vector<Order> orders;
+    while (orders.size() < count) {
+      orders.push_back(draft(peers[orders.size()], only(peers[peers.size() - count + orders.size()])));
+    }
+    for (size_t number = 0; number < count; ++number) {
+      giving.spawn([](Peer* at, Order order) -> Task<> {
+        const auto failure = co_await at->duties->submit(std::move(order), at->host.clock().now() + 1min);
+        EXPECT_FALSE(failure);
+      }(&peers[number], orders[number]));
+    }
+  }
+
   dht::Batch entries;
+  TaskScope giving;
 };
 
 TEST_F(Expulsions, AStubbornHolderIsOutWithinFiveSecondsAndAfterARestartOfAll) {
@@ -132,22 +145,33 @@ TEST_F(Expulsions, TwoSidesOfAPartitionEndWithAKeyThatNeitherSideHad) {
   expect_shut_out(peers[11]);
 }
 
-// An open bug: journal/bugs/two-expulsions-leave-two-holders.md
 TEST_F(Expulsions, TwoAtOnceLeaveThreeHolders) {
   world.fabric().set_all_links({.delay = 50ms});
   found(4);
-  const std::array orders{draft(peers[0], only(peers[2])), draft(peers[1], only(peers[3]))};
-  TaskScope giving;
-  for (size_t side = 0; side < orders.size(); ++side) {
-    giving.spawn([](Peer* at, const Order* order) -> Task<> {
-      const auto failure = co_await at->duties->submit(*order, at->host.clock().now() + 1min);
-      EXPECT_FALSE(failure);
-    }(&peers[side], &orders.at(side)));
-  }
+  expel_the_last_side_by_side(2);
   world.run_for(1min);
-  const auto staying = std::ranges::count_if(peers, [](const Peer& peer) { return !peer.fate; });
-  EXPECT_GE(staying, 2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(staying, 3), "staying");
+  EXPECT_EQ(std::ranges::count_if(peers, [](const Peer& peer) { return !peer.fate; }), 3);
+}
+
+TEST_F(Expulsions, FiveStubbornHoldersAtOnceGoOneAfterAnother) {
+  world.fabric().set_all_links({.delay = 50ms});
+  found(10, 5);
+  write_entries();
+  expel_the_last_side_by_side(5);
+  const Time deadline = world.now() + 10min;
+  while (std::ranges::any_of(peers | std::views::drop(5), [this](const Peer& peer) { return is_in(peer); })) {
+    world.run_for(200ms);
+    ASSERT_GE(fewest_copies(), dht::kMinCopies);
+    ASSERT_LT(world.now(), deadline);
+  }
+}
+
+TEST_F(Expulsions, AClaimWhoseOrderWasLostHoldsUpNoCutForLong) {
+  found(5, 1);
+  CutClaim none;
+  ASSERT_EQ(world.run(claim_cut(&peers[1].node->dht(), &none, only(peers[3]).peers, Time::max())), Claiming::won);
+  expel(peers[0], only(peers[4]));
+  expect_shut_out(peers[4]);
 }
 
 TEST_F(Expulsions, OfTwoKeysThatEachLetSomeoneInNeitherIsKept) {

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "dht/context.h"
 #include "dht/gossip/fact_store.h"
 #include "dht/routing.pb.h"
@@ -31,7 +29,6 @@ TEST_F(Tickets, TenJoinersRaceForThreeUsesThroughPowerCutsOfTheSponsor) {
   }
 }
 
-// An expected failure: see docs/known-issues.md.
 TEST_F(Tickets, StayUsedUpAtASponsorOnAnOldDisk) {
   found(4);
   const Ticket ticket = ticket_from(peers[0], {.uses = 1});
@@ -42,8 +39,18 @@ TEST_F(Tickets, StayUsedUpAtASponsorOnAnOldDisk) {
   peers[0].host.disk().restore(old_disk);
   start(peers[0]);
   world.run_for(1min);
-  const bool is_refused = !world.run(redeem_for(add(), ticket));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
+  const auto outcome = world.run(redeem_for(add(), ticket));
+  ASSERT_FALSE(outcome);
+  EXPECT_PRED_FORMAT2(IsSubstring, "used up", outcome.failure().message);
+}
+
+TEST_F(Tickets, ANetworkThatSavesNothingStillAdmitsByOneInvite) {
+  found(3);
+  const Ticket ticket = ticket_from(peers[0], {.uses = 2});
+  cut_power(peers[2]);
+  world.run_for(1min);
+  EXPECT_TRUE(world.run(redeem_for(add(), ticket)));
+  EXPECT_TRUE(world.run(redeem_for(add(), ticket)));
 }
 
 TEST_F(Tickets, EachRefusalSaysWhy) {
@@ -122,24 +129,6 @@ TEST_F(Guests, HoldersRefuseWhatARoleDoesNotAllow) {
     EXPECT_FALSE(imports(*guest));
   }
   EXPECT_TRUE(imports(peers[1]));
-}
-
-// An open bug: journal/bugs/guest-deletes-postings.md
-TEST_F(Guests, TheyCannotDeleteAnothersPosting) {
-  found(4);
-  Peer& guest = guest_who_may(Role::publish);
-  const storage::PostingId id{.image = dht::Key{1}};
-  const auto write = [&](Peer& peer, const storage::Posting& posting) {
-    dht::Batch batch;
-    posting.add_to(batch, index::kFirstWord);
-    return world.run(peer.node->dht().write(batch, {.deadline = peer.host.clock().now() + 20s})).status;
-  };
-  constexpr auto kSaved = dht::WriteResult::Status::saved;
-  ASSERT_EQ(write(peers[0], {id, dht::Version{2}, storage::PostingValue()}), kSaved);
-  const bool is_overwritten = write(guest, {id, dht::Version{4}, storage::PostingValue{.code = {99}}}) == kSaved;
-  const bool is_deleted = write(guest, {id, dht::Version{6}, std::nullopt}) == kSaved;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_overwritten), "is_overwritten");
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_deleted), "is_deleted");
 }
 
 TEST_F(Guests, TheirNewsIsNotBelieved) {

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "tests/members/community.h"
 
 namespace mosaic::members {
@@ -37,7 +35,6 @@ TEST_F(Orders, TwoHoldersThatHaveLongBeenCutOffAcknowledgeNoneButCanInvite) {
   ticket_from(peers[0], {});
 }
 
-// An open bug: journal/bugs/expelled-returns-through-a-waking-sponsor.md
 TEST_F(Orders, AnExpulsionEndsAnInviteAtASponsorThatIsCutOffWithAnotherHolder) {
   found(7);
   const Ticket ticket = ticket_from(peers[0], {.role = Role::search, .uses = 5});
@@ -46,8 +43,7 @@ TEST_F(Orders, AnExpulsionEndsAnInviteAtASponsorThatIsCutOffWithAnotherHolder) {
   Peer& returner = add();
   cut_off({0, 1, 8});
   expel(peers[2], only(expelled));
-  const bool is_admitted = static_cast<bool>(world.run(redeem_for(returner, ticket)));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_admitted), "is_admitted");
+  EXPECT_FALSE(world.run(redeem_for(returner, ticket)));
 }
 
 TEST_F(Orders, TheStewardsAreNotChangedWhileSilentHoldersCouldHaveAcknowledgedOne) {

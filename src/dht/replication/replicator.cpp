@@ -77,6 +77,18 @@ std::map<Key, Batch> Replicator::admit(const Batch& batch, const wire::WriteRequ
   // Judged again, a write could be refused for another that was built on it.
   const bool is_judged = !part.past_guards() && (only_in_epoch == 0 || !taken_.contains(batch));
   std::set<Key> excluded;
+  const auto exclude = [&](Key key, const std::optional<std::string>& reason) {
+    // A guard's read may have met damage, and its reason is then no truer than the copy.
+    if (reason && replicas_.containing(key)->leads() && reason_bytes < kExplanationBytes) {
+      reason_bytes += reason->size();
+      wire::WriteReply::Refusal& refusal = *outcome.add_refusals();
+      refusal.set_key(static_cast<uint64_t>(key));
+      refusal.set_reason(*reason);
+    } else {
+      outcome.add_unsaved_keys(static_cast<uint64_t>(key));
+    }
+    excluded.insert(key);
+  };
   for (const Entry& entry : batch) {
     if (excluded.contains(entry.key)) {
       continue;
@@ -94,18 +106,16 @@ std::map<Key, Batch> Replicator::admit(const Batch& batch, const wire::WriteRequ
         reason = first_reason_against(entry, foreground_guards_);
       }
     }
-    // A guard's read may have met damage, and its reason is then no truer than the copy.
-    if (reason && replica->leads() && reason_bytes < kExplanationBytes) {
-      reason_bytes += reason->size();
-      wire::WriteReply::Refusal& refusal = *outcome.add_refusals();
-      refusal.set_key(static_cast<uint64_t>(entry.key));
-      refusal.set_reason(*reason);
-    } else if (reason || !leads) {
-      outcome.add_unsaved_keys(static_cast<uint64_t>(entry.key));
-    } else {
-      continue;
+    if (reason || !leads) {
+      exclude(entry.key, reason);
     }
-    excluded.insert(entry.key);
+  }
+  if (part.from_guest() && is_judged && guest_guard_) {
+    for (const Entry& entry : batch) {
+      if (const auto reason = excluded.contains(entry.key) ? std::nullopt : guest_guard_(entry, batch)) {
+        exclude(entry.key, reason);
+      }
+    }
   }
   std::map<Key, Batch> by_range;
   for (const Entry& entry : batch) {

@@ -24,6 +24,7 @@ class Replicator {
   // See the methods of Dht with these names.
   void add_write_guard(WriteGuard guard) { guards_.push_back(std::move(guard)); }
   void add_foreground_write_guard(WriteGuard guard) { foreground_guards_.push_back(std::move(guard)); }
+  void set_guest_guard(GuestGuard guard) { guest_guard_ = std::move(guard); }
   Version next_version(const Replica& replica);
   Future<bool> write_as_first_holder(Replica& replica, const Batch& batch, Haste haste = Haste::prompt,
                                      bool may_come_again = false);
@@ -70,6 +71,7 @@ class Replicator {
   HolderRoom holder_room_{context_};
   std::vector<WriteGuard> guards_;
   std::vector<WriteGuard> foreground_guards_;
+  GuestGuard guest_guard_;
   // Only those that are bound to an epoch, since no other first holder can get them.
   TakenWrites taken_;
   uint64_t tickets_ = 0;

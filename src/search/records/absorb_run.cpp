@@ -199,7 +199,8 @@ void AbsorbRun::choose_parts(Plan& plan) const {
     plan.parts->summary.keypoint_count = static_cast<uint16_t>(plan.parts->body.keypoints.size());
   }
   if (offer_.record && (!plan.parts || !plan.record.has_live_listing() ||
-                        offer_.record->geometry().detail() > plan.parts->geometry().detail())) {
+                        (offer_.record->geometry().detail() > plan.parts->geometry().detail() &&
+                         offer_.record->body.codes == plan.parts->body.codes))) {
     plan.parts = offer_.record;
     plan.brings_parts = true;
   }
