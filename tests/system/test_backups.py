@@ -264,6 +264,35 @@ def test_a_restore_leaves_a_blocked_image_without_its_thumbnail(site):
     assert new.ask("restore", "all", "--bring-back")["brought_back"] == 0
 
 
+@pytest.mark.parametrize("from_folders", [False, True])
+def test_a_new_network_shows_nothing_that_the_old_one_had_blocked(site, from_folders):
+    (old, *_), new = (peers := site.found(3)), site.found(3)[0]
+    spammer = site.client(old, own_key=True)
+    illegal, shared = (old.save(descriptors(number), name="ours") for number in (1, 2))
+    _, advert = (spammer.save(descriptors(number), name="spam") for number in (2, 3))
+    old.must("backup", "before")
+    subjects = ["--image", illegal, "--publisher", spammer.status()["publisher"]]
+    old.must("block", *subjects, "--reason", "court order")
+    old.must("backup", "after")
+    old.must("restore", "after")
+    stop(peers)
+    sources = ["before", *([peer.data for peer in peers] if from_folders else ["after"])]
+
+    def shown():
+        answers = [patiently(lambda image=image: new.get(image)).body for image in (illegal, shared, advert)]
+        return [sorted(listing["name"] for listing in answer.get("listings", [])) for answer in answers]
+
+    in_part = new.run("restore", *sources)
+    assert shown() == [[], ["ours"], []]
+    assert in_part.returncode == 1 and " ".join(subjects) in in_part.stderr
+    new.must("block", *subjects, "--reason", "court order")
+    new.must("unblock", *subjects[2:])
+    new.must("restore", *sources)
+    assert shown() == [[], ["ours", "spam"], ["spam"]]
+    new.must("unblock", *subjects[:2])
+    assert new.has(illegal)
+
+
 def test_one_publishers_images_are_restored_side_by_side(site):
     peer, *_ = site.found(3)
     peer.save_numbered(range(8))

@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "app/base64.h"
+#include "app/client/backup_blocks.h"
 #include "app/client/backup_commands.h"
 #include "app/client/backup_sources.h"
 #include "app/client/draft.h"
@@ -10,6 +11,7 @@
 #include "app/client/side_by_side.h"
 #include "search/archive/archive_file.h"
 #include "search/archive/backup_ledger.h"
+#include "search/archive/blocked_items.h"
 
 namespace mosaic::app::client {
 namespace {
@@ -37,6 +39,10 @@ class Backup {
 
   search::BackupLedger::Counts write() {
     draft_.append(search::ArchiveWriter::begin());
+    PeerClient client(peer_);
+    for (const search::CopiedItem& item : search::items_naming(blocks_in_force(client))) {
+      draft_.append(writer_.add(item));
+    }
     read_all_parts();
     for (size_t round = 0; read_doubtful_names(); ++round) {
       if (round == search::BackupLedger::kMostRounds) {

@@ -7,8 +7,11 @@
 #include <boost/interprocess/mapped_region.hpp>
 
 #include "dht/consensus/lineage.h"
+#include "members/block_history.h"
+#include "members/papers.h"
 #include "runtime/simulated/world.h"
 #include "search/archive/archive_file.h"
+#include "search/archive/blocked_items.h"
 #include "search/archive/export.h"
 
 namespace mosaic::app::client {
@@ -101,6 +104,10 @@ class CopiedFolder final : public BackupSource {
       throw std::runtime_error(
           fmt::format("{} is not a peer's data folder; give the one that the peer had as --data", path.string()));
     }
+    const std::shared_ptr<const MappedFile> orders = disk_.map(members::Papers::kFileName);
+    const auto blocks = orders ? members::BlockHistory::in_file(orders->bytes()) : members::BlockHistory();
+    has_damaged_orders_ = !blocks;
+    page_.items = search::items_naming(blocks ? blocks->in_force : search::Blocks());
   }
 
   std::optional<search::CopiedItem> next() override {
@@ -118,7 +125,9 @@ class CopiedFolder final : public BackupSource {
   std::optional<std::string> flaw() const override {
     const storage::StoreTotals totals = store_.totals();
     if (totals.damage_found == 0 && !totals.opened_torn) {
-      return std::nullopt;
+      return has_damaged_orders_
+                 ? std::optional("has damaged orders, so only the folders of other peers can tell what was blocked")
+                 : std::nullopt;
     }
     return fmt::format("{}, or was copied while its peer ran; the folders of other peers may have what it lacks",
                        totals.damage_found > 0 ? "is damaged" : "is cut off within a write");
@@ -132,6 +141,7 @@ class CopiedFolder final : public BackupSource {
   Runtime runtime_{idle_.clock, idle_.random, idle_.network, disk_, idle_.workers, idle_.spare_cores, idle_.log};
   storage::DiskStore store_{runtime_};
   search::ExportPage page_{.next = search::ExportCursor()};
+  bool has_damaged_orders_ = false;
 };
 
 }  // namespace

@@ -17,7 +17,7 @@ class BackupSource {
   static std::unique_ptr<BackupSource> open(const std::filesystem::path& path);
 
   virtual ~BackupSource() = default;
-  // The next item that is whole. Nothing after the last.
+  // The next item that is whole, beginning with those that name blocks. Nothing after the last.
   virtual std::optional<search::CopiedItem> next() = 0;
   // From 0 to 1.
   virtual double progress() const = 0;

@@ -5,12 +5,14 @@
 #include <functional>
 #include <mutex>
 
+#include "app/client/backup_blocks.h"
 #include "app/client/backup_commands.h"
 #include "app/client/backup_sources.h"
 #include "app/client/output.h"
 #include "app/client/progress.h"
 #include "app/client/side_by_side.h"
 #include "search/archive/archive_file.h"
+#include "search/archive/blocked_items.h"
 #include "search/archive/latest_listings.h"
 #include "search/records/layout.h"
 
@@ -49,6 +51,8 @@ class Restore {
   Restore(const PeerOptions& peer, const RestoreOptions& options) : peer_(peer), options_(options) {}
 
   void send_all(const std::vector<std::filesystem::path>& sources) {
+    PeerClient first_client(peer_);
+    undecided_blocks_ = undecided_blocks(first_client, sources);
     search::LatestListings latest;
     for (size_t source = 0; source < sources.size(); ++source) {
       const auto flaw = for_each_item(sources[source], [&](PeerClient& client, const search::CopiedItem& item) {
@@ -85,6 +89,13 @@ class Restore {
     if (total_.refused > 0) {
       problems_.push_back(fmt::format("{} could not be restored, since another image's id has the same first 16 digits",
                                       counted(total_.refused, "listing")));
+    }
+    if (const std::string options = as_options(met_blocks_); !options.empty()) {
+      problems_.push_back(
+          fmt::format("listings that the backup's network had blocked were left out. To have them too, restore again "
+                      "after a steward has run `mosaic block --reason TEXT{}`. If they may be shown, `mosaic unblock` "
+                      "the same in between",
+                      options));
     }
     std::string text = fmt::format("Restored{}. The network lacked {} of the listings and removals.\n",
                                    problems_.empty() ? "" : " in part", total_.taken);
@@ -127,12 +138,23 @@ class Restore {
     side_by_side(options_.jobs, [&](size_t /*index*/, const std::atomic<bool>& stop) {
       PeerClient client(peer_, &progress);
       for (std::optional<search::CopiedItem> item; !stop && (item = take_item());) {
-        visit(client, *item);
+        if (!search::names_blocks(*item) && keep_unblocked(*item)) {
+          visit(client, *item);
+        }
         progress = SteadyClock::now();
       }
     });
     show_progress("");
     return source->flaw();
+  }
+
+  // False if nothing is left.
+  bool keep_unblocked(search::CopiedItem& item) {
+    search::Blocks met = search::take_out_blocked(item, undecided_blocks_);
+    const std::lock_guard lock(mutex_);
+    met_blocks_.images.merge(met.images);
+    met_blocks_.publishers.merge(met.publishers);
+    return !item.entries.empty();
   }
 
   void send(PeerClient& client, const search::CopiedItem& item,
@@ -156,6 +178,8 @@ class Restore {
   std::array<std::mutex, 4096> turns_of_images_;
   std::mutex mutex_;
   search::Absorbed total_;
+  search::Blocks undecided_blocks_;
+  search::Blocks met_blocks_;
   std::atomic<size_t> malformed_ = 0;
   std::vector<std::string> problems_;
 };

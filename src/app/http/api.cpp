@@ -176,7 +176,7 @@ constexpr std::array kRoutes = {
           .parameters = "from",
           .needs_token = true,
           .most_at_once = 4},
-    Route{.method = "GET", .path = "/v1/blocks", .handler = list_blocks, .parameters = "", .most_at_once = 4},
+    Route{.method = "GET", .path = "/v1/blocks", .handler = list_blocks, .parameters = "lifted", .most_at_once = 4},
     Route{.method = "POST",
           .path = "/v1/orders/draft",
           .handler = draft_order,

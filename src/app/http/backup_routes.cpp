@@ -2,6 +2,7 @@
 #include "app/http/json.h"
 #include "app/http/routes.h"
 #include "search/archive/archive_file.h"
+#include "search/archive/blocked_items.h"
 
 namespace mosaic::app {
 
@@ -59,6 +60,7 @@ Reply restore_items(Call call) {
   if (reader.flaw() != search::ArchiveReader::Flaw::none) {
     co_return bad_request("the body " + reader.describe_flaw());
   }
+  std::erase_if(items, search::names_blocks);
   search::Restorer& restorer = call.site.node.restorer();
   const search::PublisherKey key(call.site.options.publisher_seed);
   const search::WriteLimit limit = call.write_limit();

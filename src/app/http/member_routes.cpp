@@ -5,6 +5,7 @@
 #include "app/http/peer_id.h"
 #include "app/parse_json.h"
 #include "app/peer/invite.h"
+#include "members/block_history.h"
 #include "members/duties.h"
 #include "members/packed.h"
 #include "search/hex.h"
@@ -229,11 +230,22 @@ Reply list_members(Call call) {
 }
 
 Reply list_blocks(Call call) {
+  const bool wants_lifted = call.parameters.flag("lifted");
+  if (call.parameters.failure()) {
+    co_return *call.parameters.failure();
+  }
+  members::BlockHistory history;
+  if (wants_lifted) {
+    for (const members::Ledger::Entry& order : call.site.members.ledger().entries()) {
+      history.add(order.bytes);
+    }
+  }
+  const search::Blocks& wanted = wants_lifted ? history.lifted : *call.site.options.blocks;
   Json blocks = Json::array();
-  for (const auto& [id, reason] : call.site.options.blocks->images) {
+  for (const auto& [id, reason] : wanted.images) {
     blocks.push_back({{"image", id.text()}, {"reason", reason}});
   }
-  for (const auto& [key, reason] : call.site.options.blocks->publishers) {
+  for (const auto& [key, reason] : wanted.publishers) {
     blocks.push_back({{"publisher", hex(key)}, {"reason", reason}});
   }
   co_return json_response({{"blocks", std::move(blocks)}});
