@@ -94,6 +94,22 @@ def test_a_placeholder_that_is_kept_out_ends_no_listing_of_a_url(peer, client, s
     assert set(client.listings()) == before
 
 
+@pytest.mark.parametrize("has_names", [False, True])
+@pytest.mark.parametrize("is_kept_out", [False, True])
+def test_a_placeholder_ends_no_listing_of_a_url_that_is_signed_anew(peer, client, scan, site, has_names, is_kept_out):
+    def sync(signature, files):
+        rows = {f"{site.url}/{name}?signature={signature}": name for name in files}
+        peer.run("publish", "--delete", *(write_names(rows) if has_names else write_manifest(*rows)))
+        return {listing.id for listing in client.listings()}
+
+    before = sync(1, ALL)
+    deleted = client.search("www/4.tif").results[0].id
+    scan("www/1.tif", 9), scan("www/2.tif", 9)
+    if is_kept_out:
+        peer.run("remove", "--keep-out", "www/1.tif")
+    assert before - sync(2, ALL[:3]) == {deleted}
+
+
 def test_a_placeholder_that_is_kept_out_ends_no_listings_of_several_files(peer, client, scan, folder):
     peer.run("remove", "--keep-out", scan("placeholder.tif", 9))
     scan("f/1.tif", 9), scan("f/2.tif", 9)

@@ -5,6 +5,7 @@ import json
 import os
 import subprocess
 import threading
+import time
 from contextlib import contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -102,6 +103,20 @@ def test_a_password_goes_to_its_own_host_alone(peer, site, picture, monkeypatch,
     assert [request.path for request in site.requests if request.headers["Authorization"]] == ["/1", "/2"]
 
 
+def test_the_password_of_a_iiif_document_goes_to_its_own_site_alone(peer, site, picture):
+    with serving() as stranger:
+        bodies = [{"body": {"id": f"{server.url}/picture"}} for server in (site, stranger)]
+        documents = {
+            "/top": {"type": "Collection", "items": [{"id": f"{site.url}/work"}]},
+            "/work": {"type": "Manifest", "items": [{"items": [{"items": bodies}]}]},
+        }
+        site.pages = {path: (200, {}, json.dumps(document).encode()) for path, document in documents.items()}
+        site.pages["/picture"] = stranger.pages["/picture"] = 200, {}, picture(1)
+        done = peer.run("publish", "--dry-run", "--iiif", site.url.replace("//", "//ann:secret@") + "/top")
+    assert ["Authorization" in request.headers for request in site.requests + stranger.requests] == [1, 1, 1, 0]
+    assert "secret" not in done.stdout
+
+
 def test_a_server_on_the_proxys_port_is_not_taken_for_the_proxy(peer, site, picture, monkeypatch):
     proxy = f"http://ann:secret@localhost:{site.server_port}"
     for name, value in {"http_proxy": proxy, "no_proxy": "", "NO_PROXY": ""}.items():
@@ -160,6 +175,28 @@ def test_a_brief_outage_fails_only_the_urls_that_were_under_way(peer, site, pict
     done = peer.run("publish", "--dry-run", "--json", *(site.url + path for path in site.pages), check=False)
     assert len({request.path for request in site.requests if request.status == 503}) <= 6
     assert sum("id" in file for file in json.loads(done.stdout)["files"]) >= 12
+
+
+def test_a_limit_on_the_rate_fails_no_url(peer, site, picture):
+    body, first_in_second = picture(1), {}
+
+    def one_a_second(request):
+        is_first = first_in_second.setdefault(int(time.monotonic()), request) is request
+        return (200, {}, body) if is_first else (429, {"Retry-After": 1}, b"")
+
+    site.pages = {f"/{number}": one_a_second for number in range(7)}
+    files = peer.ask("publish", "--dry-run", *(site.url + path for path in site.pages))["files"]
+    assert [file["id"] for file in files] == [id_at(peer, "1.tif")] * 7
+
+
+def test_a_hung_server_gets_one_try_for_its_later_urls(peer, site):
+    is_over = threading.Event()
+    site.pages = {f"/{number}": lambda _: (is_over.wait() and 500, {}, b"") for number in range(18)}
+    try:
+        refusal_of(peer, *(site.url + path for path in site.pages))
+    finally:
+        is_over.set()
+    assert len(site.requests) == 6 * 3 + 12
 
 
 @pytest.mark.parametrize("headers", [{"ETag": '"1"'}, {"Last-Modified": TUESDAY}])
@@ -227,6 +264,7 @@ def test_a_server_needs_a_trusted_certificate(peer, picture, certified, monkeypa
         url = f"https://localhost:{site.server_port}/1"
         assert "certificate" in refusal_of(peer, url)
         monkeypatch.setenv("SSL_CERT_FILE", "certificate.pem")
+        monkeypatch.setenv("SSL_CERT_DIR", "")
         assert id_at(peer, url) == id_at(peer, "1.tif")
 
 

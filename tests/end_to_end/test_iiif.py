@@ -123,3 +123,21 @@ def test_only_the_part_that_a_canvas_shows_is_published(sync, client, scan):
     assert '"oval" shows a part' in done.stderr and titles(client) == sorted(bodies)
     for region, file in files.items():
         assert client.search(file).results[0].listings[0].title == region
+
+
+@pytest.mark.parametrize("wish", ["removed", "withdrew"])
+def test_no_part_brings_back_what_was_taken_of_the_whole(sync, peer, client, scan, site, wish):
+    whole = image(1, service=[{"id": "SITE/scan", "type": "ImageService3"}])
+    sync(top=manifest(canvas("a", whole)))
+    (listing,) = client.listings()
+    if wish == "removed":
+        client.remove(listing.id)
+    else:
+        client.edit(listing.id, name=listing.name, thumbnail=False)
+    before = list(client.listings())
+    part = scan("www/scan/0,0,5,5/max/0/default.jpg", 5)
+    top = manifest(canvas("a", whole | {"id": "SITE/1.tif#xywh=0,0,5,5"}))
+    done = sync(top=top)
+    assert done.returncode == 1 and f"you {wish}" in done.stderr and list(client.listings()) == before
+    peer.run("publish", part.replace("www", site.url), "--iiif", f"{site.url}/top")
+    assert peer.ask("publish", "--iiif", f"{site.url}/top")["counts"] == {"unchanged": 1}

@@ -1,6 +1,7 @@
 """A sync after a recovery has lost some of its notes, or while the catalogue lags behind a record."""
 
 import json
+import re
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -29,7 +30,7 @@ def rewriting(peer, rewrite):
 
 @pytest.fixture
 def lose(peer, scan):
-    """Syncs the folder f. The result erases those of its notes whose kind starts with the argument."""
+    """Syncs the folder f. The result erases those of its notes whose kind starts with the pattern."""
     saved = []
 
     def record(request, answer):
@@ -37,7 +38,7 @@ def lose(peer, scan):
         return answer
 
     def erase(kind):
-        keys = {(note["kind"], note["key"]) for note in saved if note["kind"].startswith(kind)}
+        keys = {(note["kind"], note["key"]) for note in saved if re.match(kind, note["kind"])}
         notes = [{"kind": kind, "key": key, "value": ""} for kind, key in keys]
         assert notes and peer.request("PUT", "/v1/notes", json.dumps({"notes": notes}).encode()).status == 200
 
@@ -69,6 +70,19 @@ def test_deleted_files_are_found_though_their_index_was_lost(peer, client, lose)
     Path("f/2.tif").unlink()
     sync_in_era(1, peer, "--delete")
     assert names(client) == ALL[2:]
+
+
+@pytest.mark.parametrize("has_receipt", [True, False])
+def test_deleted_files_are_found_though_their_note_was_lost(peer, client, lose, has_receipt):
+    lose("listing$")
+    if not has_receipt:
+        lose("claims on")
+    Path("f/1.tif").unlink()
+    sync_in_era(1, peer)
+    assert [(gone["name"], gone["removed"]) for gone in peer.ask("publish", "f", "--delete")["gone"]] == [
+        ("1.tif", has_receipt)
+    ]
+    assert names(client) == (ALL[1:] if has_receipt else ALL)
 
 
 @pytest.mark.parametrize("how", ["in a new era", "once its file is back", "by force"])

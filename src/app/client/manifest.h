@@ -21,6 +21,8 @@ struct ManifestRow {
   std::vector<size_t> may_belong_to;
   // If `file` is a URL, it seems to be no picture's, but the rest of a text of the row before.
   bool may_be_link_in_a_text = false;
+  // The URL of the whole picture, if `file` is that of a part.
+  std::string part_of{};
 
   bool has_bare_name() const { return file.find_first_of("/\\") == std::string::npos; }
 };

@@ -28,6 +28,15 @@ void require_permitted(const Link& link, const Destination& to) {
   }
 }
 
+std::string with_password(const Link& link) {
+  std::string_view rest = link.start;
+  const std::string_view scheme = take_until(rest, "://");
+  const std::string_view authority = rest.substr(0, rest.find_first_of("/?#"));
+  const std::string site = fmt::format("{}://{}/", scheme, authority.substr(authority.rfind('@') + 1));
+  return link.url.starts_with(site) ? fmt::format("{}://{}/{}", scheme, authority, link.url.substr(site.size()))
+                                    : link.url;
+}
+
 // 203 is a proxy's 200.
 bool is_of_whole_file(const WebAnswer& answer) { return answer.status == 200 || answer.status == 203; }
 
@@ -57,6 +66,8 @@ std::string without_secrets(std::string_view url) {
                      url.empty() ? "" : fmt::format("{}{:016x}", kHiddenQuery, hash64(url)));
 }
 
+std::string_view without_hidden_query(std::string_view name) { return name.substr(0, name.find(kHiddenQuery)); }
+
 Download::Download(const std::filesystem::path& folder, size_t most_bytes) : most_bytes_(most_bytes) {
   std::string name = folder / "mosaic-download-XXXXXX";
   if (mkdtemp(name.data()) == nullptr) {
@@ -75,7 +86,7 @@ bool Download::fetch(Link link, const Edition& known) {
     throw Rejected("bad_request", "this is a listing's name, whose query is hidden; give the picture's whole URL");
   }
   for (size_t redirects = 0; redirects <= kMostRedirects && is_url(link.url); ++redirects) {
-    const Destination to = Destination::of(link.url);
+    const Destination to = Destination::of(with_password(link));
     require_permitted(link, to);
     is_trusted_ = link.is_trusted = link.is_trusted && to.is_on_own_network();
     const Edition here = known.address == hash64(to.url) ? known : Edition();

@@ -12,6 +12,8 @@ namespace mosaic::app::client {
 bool is_url(std::string_view text);
 // What may be published of it. A password goes, and a query, which may be a signature, becomes its hash.
 std::string without_secrets(std::string_view url);
+// Of a name that has such a URL. Any other stays whole.
+std::string_view without_hidden_query(std::string_view name);
 
 struct Link {
   std::string url;
@@ -19,6 +21,8 @@ struct Link {
   bool is_trusted = true;
   // Except to these.
   std::span<const std::string> allowed_hosts{};
+  // The user's URL that has led here. Its password goes to the same scheme, host and port.
+  std::string_view start{};
 };
 
 // By which a server's file is known again. It holds only at the address that sent the file.

@@ -102,7 +102,7 @@ IiifPictures read_iiif(const Link& link) {
       gathering.add(source);
       for (const std::string& url : source.document.parts) {
         if (named.insert(url).second) {
-          level.push_back({.link = {url, source.is_trusted, link.allowed_hosts}});
+          level.push_back({.link = {url, source.is_trusted, link.allowed_hosts, link.start}});
         }
       }
     }

@@ -200,7 +200,7 @@ class Reader {
       add_body(field(body, {"source", "full"}), label, body.contains("selector") ? first(body["selector"]) : selector);
     } else if (type.empty() || type.ends_with("Image")) {
       if (const std::string url = url_of(body, selector); is_url(url)) {
-        document_.rows.push_back({.file = url, .label = label});
+        document_.rows.push_back({.file = url, .label = label, .part_of = url == link_in(body) ? "" : link_in(body)});
       } else {
         report(label, is_url(link_in(body)) ? "shows a part of a picture, which no image service offers" : kNoPicture);
       }

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <array>
+#include <atomic>
 #include <condition_variable>
 #include <map>
 #include <mutex>
@@ -21,7 +22,9 @@ constexpr int kMostTries = 3;
 constexpr seconds kLongestWait{60};
 // Keeps the clock from overflowing.
 constexpr seconds kLongestAbsence = std::chrono::years(1);
-constexpr std::array kPassingFailures = {408L, 429L, 500L, 502L, 503L, 504L};
+constexpr seconds kSilenceOfHungServer{5};
+constexpr long kTooManyRequests = 429;
+constexpr std::array kPassingFailures = {408L, kTooManyRequests, 500L, 502L, 503L, 504L};
 
 // Locking it gives one of the rights to have a request under way.
 class Turns {
@@ -54,19 +57,30 @@ class Server {
   }
 
   // A request that waits keeps its turn at this server, so the others do not spend their tries on the same outage.
-  WebAnswer ask_patiently(const Destination& to, const WebRequest& request) {
+  WebAnswer ask_patiently(const Destination& to, WebRequest request) {
     const std::lock_guard turn(turns_);
-    for (int tries = 1;; ++tries) {
+    // Each URL is still asked for, since the server may hang only on some.
+    const bool seems_hung = timeouts_in_a_row_ >= kRequestsAtOnce;
+    request.longest_silence = seems_hung ? kSilenceOfHungServer : request.longest_silence;
+    size_t served_before = served_;
+    for (int tries = 1;;) {
       WebAnswer answer = ask_once(to, request);
+      timeouts_in_a_row_ = answer.has_timed_out ? timeouts_in_a_row_ + 1 : 0;
       const bool is_busy = answer.has_timed_out || std::ranges::count(kPassingFailures, answer.status) > 0;
+      served_ += is_busy ? 0 : 1;
       note(is_busy, answer.retry_after, tries == kMostTries);
       if (is_busy) {
         require_present();
       }
-      if (!is_busy || tries == kMostTries) {
+      // A limit on the rate that lets others through will let this one through too.
+      const size_t served = served_;
+      const bool has_only_lost_its_turn =
+          std::exchange(served_before, served) != served && answer.status == kTooManyRequests;
+      if (!is_busy || (seems_hung && answer.has_timed_out) || (tries == kMostTries && !has_only_lost_its_turn)) {
         return answer;
       }
       std::this_thread::sleep_for(std::max(answer.retry_after, seconds(tries)));
+      tries += has_only_lost_its_turn ? 0 : 1;
     }
   }
 
@@ -96,6 +110,8 @@ class Server {
   }
 
   Turns turns_;
+  std::atomic<size_t> served_ = 0;
+  std::atomic<size_t> timeouts_in_a_row_ = 0;
   std::mutex mutex_;
   SteadyClock::time_point busy_since_ = SteadyClock::time_point::max();
   SteadyClock::time_point back_at_;

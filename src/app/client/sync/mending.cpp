@@ -5,6 +5,9 @@
 namespace mosaic::app::client::sync {
 namespace {
 
+// Only --take-over makes it lapse.
+constexpr Claim kLostClaims{.collection = Collection{2}, .place = Place{2}};
+
 bool belongs_in(Collection index, const Entry& entry) {
   return entry.note && (index == kKeptOut ? entry.note->pages == 0 || entry.is_removed()
                                           : std::ranges::count(entry.note->claims, index, &Claim::collection) > 0);
@@ -20,6 +23,23 @@ void mend_index(PeerClient& peer, Collection index, const Holdings& holdings) {
     }
   }
   missing.save(peer);
+}
+
+// The index and the receipts still tell whose a listing is. If no receipt is left, the listing may have passed to
+// another folder, so a claim of nobody's makes --delete keep and name it.
+void mend_notes_without_files(PeerClient& peer, Collection collection, const Selection& selection, Survey& survey) {
+  for (const Key key : read_index(peer, collection)) {
+    if (const Entry entry = survey.at(key); !entry.is_unnoted() || selection.has_file_named(entry.live->name)) {
+      continue;
+    }
+    Note note{.pages = 1, .claims = read_receipts(peer, key)};
+    if (note.claims.empty()) {
+      note.claims = {kLostClaims, {.collection = collection}};
+    }
+    note.pass_to_claimant();
+    save_note(peer, key, note);
+    survey.note_saved({.kind = Write::Kind::note, .key = key, .note = selection.with_own_hashes(note)});
+  }
 }
 
 // Returns the names of the files that it could read.
@@ -63,6 +83,9 @@ void mend_notes(const Selection& selection, Survey& survey, Scout& scout, Worker
                 std::optional<uint64_t> era) {
   const std::set<std::string> names = mend_looks(selection, survey, scout, workers);
   PeerClient peer(workers.options());
+  for (const auto& [collection, folder] : selection.whole_folders()) {
+    mend_notes_without_files(peer, collection, selection, survey);
+  }
   const Holdings holdings = survey.holdings();
   mend_index(peer, kKeptOut, holdings);
   NoteBatch checked;

@@ -1,4 +1,4 @@
-// A note promises a look and index entries, which lie in other ranges. A recovery may lose those alone, so each folder
+// A note promises a look and index entries, which lie in other ranges. A recovery may lose any of them, so each folder
 // and manifest checks them once in each era.
 #pragma once
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "app/client/output.h"
+#include "app/client/remote/download.h"
 #include "app/client/sync/advice.h"
 #include "app/client/sync/notes.h"
 #include "app/client/sync/outcome.h"
@@ -94,6 +95,9 @@ class Orphans {
     for (size_t position = 0; position < selection.files.size(); ++position) {
       const File& file = selection.files[position];
       files_named_[file.name].push_back(position);
+      if (file.is_remote) {
+        urls_named_[without_hidden_query(file.name)].push_back(&file);
+      }
       if (file.pages.size() == 1 && any(holdings_.named(tag_of(file.name)), &Entry::is_live)) {
         ++listed_names_showing_[file.pages.front().id];
       }
@@ -138,6 +142,19 @@ class Orphans {
   // The user may have kept a placeholder out, and it then raises no doubt.
   bool may_be_placeholder(const File& file) {
     return file.is_remote || (file.pages.size() == 1 && listed_names_showing_[file.pages.front().id] > 1);
+  }
+
+  // A signed URL has another query in each export. Its listing stays until the new one yields a picture of its own.
+  bool awaits_url(const Entry& entry) {
+    const std::vector<const File*>& urls = urls_named_[without_hidden_query(entry.live->name)];
+    if (urls.size() != 1 || !entry.note->is_claimed_by(urls.front()->collection)) {
+      return false;
+    }
+    const auto is_own = [&](const Page& page) {
+      const Entry& listed = holdings_.at({tag_of(urls.front()->name), page.id});
+      return listed.live && (page.is(entry.key.image) || listed_names_showing_[page.id] <= 1);
+    };
+    return std::ranges::none_of(urls.front()->pages, is_own);
   }
 
   // Whether a file of its name has its picture, may have it, or has followed it and leaves it to --replace.
@@ -201,7 +218,8 @@ class Orphans {
     }
     Orphan orphan{&entry, ours->collection, selection_.review_claims(claims_on(entry)), nullptr};
     const auto holds_here = [&](const Claim& claim) { return !claim.has_lapsed && selection_.speaks_for(claim); };
-    if (disputed_.contains(entry.key.image) || has_file(entry) || std::ranges::any_of(orphan.claims, holds_here)) {
+    if (disputed_.contains(entry.key.image) || has_file(entry) || awaits_url(entry) ||
+        std::ranges::any_of(orphan.claims, holds_here)) {
       kept_[ours->collection].push_back(&entry);
       return true;
     }
@@ -414,6 +432,7 @@ class Orphans {
   const Holdings holdings_ = survey_.holdings();
   const std::set<ImageId> disputed_ = disputed_images(selection_, plan_);
   std::map<std::string, std::vector<size_t>> files_named_;
+  std::map<std::string_view, std::vector<const File*>> urls_named_;
   std::map<ImageId, size_t> listed_names_showing_;
   std::vector<Orphan> orphans_;
   std::map<Key, std::vector<Claim>> receipts_;

@@ -236,7 +236,7 @@ void Selection::take_iiif(Batch& batch) {
 }
 
 Link Selection::link_to(const std::string& url) const {
-  return {url, !untrusted_urls_.contains(url), options_.allowed_hosts};
+  return {url, !untrusted_urls_.contains(url), options_.allowed_hosts, options_.iiif};
 }
 
 bool Selection::add_urls(std::span<const ManifestRow> rows, Batch& batch) {
@@ -266,6 +266,9 @@ bool Selection::add_urls(std::span<const ManifestRow> rows, Batch& batch) {
 void Selection::add_url(const std::string& url, const ManifestRow* row) {
   inputs.push_back({.path = url, .name = without_secrets(url)});
   folders.emplace_back();
+  if (row != nullptr && !row->part_of.empty()) {
+    names_of_wholes[files.size()] = prefixed(without_secrets(row->part_of));
+  }
   files.push_back(file_for(files.size(), row));
 }
 
@@ -288,8 +291,8 @@ std::set<size_t> Selection::apply_rows(const Manifest& manifest, Batch& batch) {
       (inputs[files.size()] = inputs[position]).optional = false;
       folders[files.size()] = folders[position];
       if (const fs::path below = inputs[position].name; below.has_parent_path() && row->has_bare_name()) {
-        namesakes_[files.size()] = {row->label.name.empty() ? prefixed(below.filename()) : file.name,
-                                    place_of(folders[position] / inputs[position].path.filename())};
+        namesakes[files.size()] = {row->label.name.empty() ? prefixed(below.filename()) : file.name,
+                                   place_of(folders[position] / inputs[position].path.filename())};
       }
       files.push_back(std::move(file));
       continue;
@@ -387,32 +390,6 @@ void Selection::rejoin_folder(const std::function<std::vector<Entry>(NameTag)>& 
   }
   names_ = {file.name};
   folders_in_part_ = {{file.collection, folders.front()}};
-}
-
-void Selection::require_own_row(size_t position,
-                                const std::function<std::vector<Entry>(NameTag)>& entries_named) const {
-  const auto namesake = namesakes_.find(position);
-  if (namesake == namesakes_.end() || places_.contains(namesake->second.second)) {
-    return;
-  }
-  const auto images_from = [&](const std::string& name, Place place) {
-    std::vector<ImageId> images;
-    const auto is_its = [&](const Claim& claim) { return claim.manifest == manifest_ && claim.place == place; };
-    for (const Entry& entry : entries_named(tag_of(name))) {
-      if (entry.note && std::ranges::any_of(entry.note->claims, is_its)) {
-        images.push_back(entry.key.image);
-      }
-    }
-    return images;
-  };
-  const File& file = files[position];
-  const std::vector<ImageId> images = images_from(namesake->second.first, namesake->second.second);
-  const bool has_moved = std::ranges::find_first_of(file.pages, images, &Page::is) != file.pages.end();
-  if (!images.empty() && !has_moved && images_from(file.name, file.place).empty()) {
-    throw Rejected("bad_request",
-                   "its row was that of another file of that name, which is gone. Delete the row, or add its folder if "
-                   "it is for this file");
-  }
 }
 
 void Selection::note_unread_files() {

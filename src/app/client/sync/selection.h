@@ -29,15 +29,13 @@ class Selection {
   // Such a file keeps the name and the collection that a sync of a folder above it gave it. Throws Rejected
   // if it might replace another file's listing. REQUIRES: its pages.
   void rejoin_folder(const std::function<std::vector<Entry>(NameTag)>& entries_named);
-  // Throws Rejected if the file has a row only because a namesake at the top of its folder is gone. REQUIRES: its
-  // pages.
-  void require_own_row(size_t position, const std::function<std::vector<Entry>(NameTag)>& entries_named) const;
   // Those that have no pages by now.
   void note_unread_files();
   bool may_be_of_unread_file(const Entry& entry) const;
 
   // The collections of which no file was left out of the command.
   const std::map<Collection, WholeFolder>& whole_folders() const { return whole_folders_; }
+  bool has_file_at(Place place) const { return places_.contains(place); }
   bool has_file_named(const std::string& name) const { return names_.contains(name); }
   // With --take-over, the manifest takes the place of each other one of whose files it has over half.
   void note_predecessors(const Holdings& holdings);
@@ -65,6 +63,12 @@ class Selection {
   std::vector<File> files;
   // The folder of each one's collection. A URL has none.
   std::vector<std::filesystem::path> folders;
+
+  // What a row may have stood for before, by its file's position.
+  // For a bare name of a file in a subfolder: the name and the place that the file would have at the top.
+  std::map<size_t, std::pair<std::string, Place>> namesakes;
+  // For a part of a IIIF picture: the name of the whole, which is what version 0.5.0 published.
+  std::map<size_t, std::string> names_of_wholes;
 
  private:
   void find_inputs();
@@ -111,8 +115,6 @@ class Selection {
   std::set<Place> places_;
   std::set<Place> unread_places_;
   std::set<std::string> names_;
-  // For each file in a subfolder whose row has a bare name: the name and the place that it would have at the top.
-  std::map<size_t, std::pair<std::string, Place>> namesakes_;
 };
 
 }  // namespace mosaic::app::client::sync

@@ -8,6 +8,7 @@
 #include "app/client/remote/download.h"
 #include "app/client/remote/fetcher.h"
 #include "app/client/sync/advice.h"
+#include "app/client/sync/changed_rows.h"
 #include "app/client/sync/mending.h"
 #include "app/client/sync/orphans.h"
 #include "app/client/sync/outcome.h"
@@ -144,7 +145,7 @@ class Sync {
     file.must_be_sent = run_.is_vouched_for();
     file.has_failed = true;
     const bool is_stranger = explore(worker, position);
-    selection_.require_own_row(position, std::bind_front(&Survey::named, &survey_));
+    require_row_to_mean_file(selection_, position, run_, survey_, worker.peer);
     file.has_failed = false;
     // A dry run saves no look in the network.
     if (!is_stranger || options_.dry_run) {

@@ -1,0 +1,15 @@
+# `--delete` removed the listings of signed URLs that served a placeholder
+
+**Found by** the tester of the clients, a model, on real peers. Two of its three cases were caused by our own fixes, and no release had those.
+
+**How it showed.** A manifest's URLs had another signature in each export. Two of six served a placeholder, and lost their listings with exit code 0.
+
+**Cause.** "A URL that still has its row keeps its listing" knew a row by its whole URL.
+
+**Fix.** If just one of the command's URLs has a listing's name, but for the query, the listing stays until that URL yields a listed picture of its own.
+
+**Not taken.** Leaving the query out of a URL's place. Many servers tell their pictures apart by nothing else, and their rows could then never be deleted. For the same reason the rule does nothing where several URLs differ only in their query.
+
+**Cost.** None. A placeholder at a single URL still passes for a new picture.
+
+**Test.** `test_a_placeholder_ends_no_listing_of_a_url_that_is_signed_anew`, whose four cases failed before.
