@@ -1,4 +1,4 @@
-# Open: `--bring-back` skips the pages of a deleted document
+# `--bring-back` skipped the pages of a deleted document
 
 **Found by** the tester of the fixes to writes, a model.
 
@@ -16,4 +16,12 @@ An item has room for 8,192 keys, and a full list stands for all higher ones. So 
 A repeated replacement did so too, since it raises the stamp. Making a picture public again is worse than leaving one in its backup.
 That sync and a deleted page leave the same entries, so the tombstone must give its reason.
 
-**Tests.** `PagesOfADocument.OneIsBroughtBackBesideTheOthers` and `AllAreBroughtBack` are expected failures. `StayReplacedThoughThatIsRepeated` guards against that fix.
+**Fix.** `publish --delete` sends `no_successor=true`, and the tombstone keeps that through catalogues, backups and merges. Only a tombstone without it is still guessed at, and the command now counts those that it passes over.
+The field is not signed. A forger could at most make a publisher's own `--bring-back` publish a replaced listing of its own backup.
+Signing the tombstone as a removal would need no field, but a sync would then keep the file out when it returns.
+
+**Not covered.** What version 0.5.0 deleted, as command or as peer, left no reason.
+
+**Cost.** 3 bytes in such a tombstone. A peer of 0.5.0 refuses the parameter, so each deletion there takes two requests.
+
+**Tests.** `PagesOfADocument.*`, and `test_the_pages_of_a_deleted_document_are_brought_back_and_no_scan_that_a_namesake_replaced`.

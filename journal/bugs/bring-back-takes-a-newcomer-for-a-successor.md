@@ -1,4 +1,4 @@
-# Open: `--bring-back` takes any image that has got the name since the backup for a successor
+# `--bring-back` took any image that had got the name since the backup for a successor
 
 **Found by** a model, while fixing [a related bug](bring-back-skips-a-namesake.md).
 
@@ -6,7 +6,7 @@
 
 **Cause.** A sync ends a deleted file's listing with the same request as a replaced or renamed one's, so the tombstones are alike, and the restore has to guess.
 
-**Fix.** None yet. The sync would have to give its reason, and the tombstone keep it through catalogues and merges.
+**Fix.** The sync [gives its reason](bring-back-skips-a-namesake.md).
 Passing over images that were published after the ending would bring back replaced listings, since publishing a successor again raises its `published` rank.
 
-**Test.** `PagesOfADocument.OneIsBroughtBackThoughAnUnrelatedImageHasGotTheNameSince`, an expected failure.
+**Tests.** `PagesOfADocument.OneIsBroughtBackThough*`.

@@ -1,6 +1,4 @@
-# Listings that are brought back past a publisher's room count as another's
-
-**Open.**
+# Listings that were brought back past a publisher's room counted as another's
 
 **Found by** the tester of recovery, a model, on real peers.
 
@@ -8,6 +6,8 @@
 
 **Cause.** A merge does not check the room, and `describe_own` and `Remover::remove_from` rely on a publisher's listings fitting one answer.
 
-**Not yet tried.** Count a publisher's own listings at the holder and page `/mine`, or refuse to bring back past the room.
+**Fix.** The holder counts the publisher's listings that its answer leaves out, and `/mine` reads them in further pages. Refusing to merge past the room would have dropped listings of a hand-in.
 
-**Test.** `test_listings_that_are_brought_back_past_the_room_are_all_shown_as_ones_own` is expected to fail.
+**Cost.** One more read for each 96 KiB past the room.
+
+**Test.** `test_listings_that_are_brought_back_past_the_room_are_all_shown_as_ones_own`.

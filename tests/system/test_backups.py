@@ -120,7 +120,6 @@ def test_a_restore_undoes_no_removal_by_id_of_a_lost_listing_whatever_the_calend
     assert not any(each(first.has, saved.values()))
 
 
-@open_bug("listings-past-the-room-count-as-anothers")
 def test_listings_that_are_brought_back_past_the_room_are_all_shown_as_ones_own(site):
     peer, *_ = site.found(3)
 
@@ -133,7 +132,13 @@ def test_listings_that_are_brought_back_past_the_room_are_all_shown_as_ones_own(
     peer.erase(image_id)
     fill_the_room("new")
     peer.must("restore", "my.backup", "--bring-back")
-    assert len(sure(lambda: peer.get(image_id, "/mine"))["listings"]) == len(peer.catalogue())
+    names = sorted(listing["name"] for listing in peer.catalogue())
+    assert len(names) == 30
+    for asked in [{}, *({"name": name} for name in names)]:
+        mine = sure(functools.partial(peer.get, image_id, "/mine", **asked))
+        assert sorted(listing["name"] for listing in mine["listings"]) == names and mine["other_listings"] == 0
+    removal = sure(lambda: peer.remove(image_id))
+    assert (removal["removed"], removal["other_listings"]) == (30, 0)
 
 
 @pytest.mark.parametrize("which", [[], ["--mine"]])
@@ -220,6 +225,26 @@ def test_what_a_sync_deleted_is_brought_back_unless_it_had_a_successor(site, whi
     before = [listing["name"] for listing in peer.catalogue()]
     peer.must("restore", "all", "--bring-back")
     assert sorted(listing["name"] for listing in peer.catalogue()) == sorted([*before, "deleted.jpg", "twin.jpg"])
+
+
+def test_the_pages_of_a_deleted_document_are_brought_back_and_no_scan_that_a_namesake_replaced(site):
+    old, new = site.found(3)[0], site.found(3)[0]
+    for number in range(4):
+        save(f"scans/{number}.jpg", picture(number))
+    document = save("scans/letter.tif", *map(picture, range(4, 7)))
+    old.must("publish", "scans")
+    save("scans/0.jpg", rescan(picture(0)))
+    old.must("publish", "scans")
+    old.must("backup", "before")
+    document.unlink()
+    old.must("publish", "scans", "--delete", "--replace")
+    old.must("backup", "after")
+    new.must("restore", "after")
+    for peer in (old, new):
+        answer = peer.ask("restore", "before", "--bring-back")
+        assert (answer["brought_back"], answer["replaced"]) == (3, 1)
+        names = [listing["name"] for listing in peer.catalogue()]
+        assert (names.count("letter.tif"), names.count("0.jpg")) == (3, 1)
 
 
 def test_a_publishers_own_backup_has_what_was_kept_out(site):

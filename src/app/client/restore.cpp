@@ -43,7 +43,8 @@ search::Absorbed bring_back(PeerClient& client, const search::CopiedItem& item) 
   const Json removed = client.call(request(item, {{"bring_back", true}, {"dry_run", true}}), "brought_back");
   const size_t count = removed.at("brought_back");
   return {.refused = (count > 0 ? client.save(request(item, {{"bring_back", true}})) : removed).at("refused"),
-          .brought_back = count};
+          .brought_back = count,
+          .replaced = removed.value("replaced", size_t{0})};
 }
 
 class Restore {
@@ -102,6 +103,10 @@ class Restore {
     if (options_.bring_back) {
       text += fmt::format("Brought back {}.\n", counted(total_.brought_back, "removed listing"));
     }
+    if (total_.replaced > 0) {
+      text += fmt::format("Passed over {} whose name or image another has taken over.\n",
+                          counted(total_.replaced, "ended listing"));
+    }
     if (total_.undecided > 0) {
       text += fmt::format(
           "In {} the network differs, and an older Mosaic stored both sides without a time. The network's side "
@@ -114,6 +119,7 @@ class Restore {
     print_answer(peer_,
                  {{"restored", total_.taken},
                   {"brought_back", total_.brought_back},
+                  {"replaced", total_.replaced},
                   {"undecided", total_.undecided},
                   {"problems", problems_}},
                  text);

@@ -86,7 +86,7 @@ constexpr std::array kRoutes = {
     Route{.method = "DELETE",
           .path = "/v1/images/{id}",
           .handler = remove_image,
-          .parameters = "name version deadline_ms",
+          .parameters = "name version no_successor deadline_ms",
           .time_limit = kWriteTime,
           .needs_token = true},
     Route{

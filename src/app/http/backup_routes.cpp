@@ -85,7 +85,8 @@ Reply restore_items(Call call) {
   const Json counts = {{"taken", total.taken},
                        {"undecided", total.undecided},
                        {"refused", total.refused},
-                       {"brought_back", total.brought_back}};
+                       {"brought_back", total.brought_back},
+                       {"replaced", total.replaced}};
   co_return mode == search::Absorbing::dry_run ? json_response(counts) : saved_response(counts);
 }
 

@@ -394,6 +394,7 @@ Reply audit_image(Call call) {
 Reply remove_image(Call call) {
   const std::optional<std::string> name = call.parameters.text("name");
   const std::optional<search::Rank> version = read_version(call.parameters, "version");
+  const bool without_successor = call.parameters.flag("no_successor");
   if (call.parameters.failure()) {
     co_return *call.parameters.failure();
   }
@@ -404,7 +405,7 @@ Reply remove_image(Call call) {
   if (!name) {
     co_return bad_request("a version belongs to one listing; give its name too");
   }
-  co_return respond(co_await publisher.supersede(call.id, *name, *version, call.write_limit()));
+  co_return respond(co_await publisher.supersede(call.id, *name, *version, call.write_limit(), without_successor));
 }
 
 Reply list_listings(Call call) {

@@ -150,16 +150,20 @@ Task<Outcome<Absorbed>> Restorer::bring_back(CopiedItem item, const PublisherKey
       co_return record ? abandoned() : unread();
     }
     const auto ending = std::ranges::find(record->own.ended, layout::tag_of(label.name), &OwnEnding::name);
-    if (ending == record->own.ended.end() || (ending->replaced && was_renamed(*offer, record->own, *ending))) {
+    if (ending == record->own.ended.end()) {
       continue;
     }
-    // A removal with a version leaves the same tombstone as a replacement, so only a successor tells them apart.
-    if (ending->replaced && !label.name.empty()) {
-      const Outcome<bool> replaced = co_await was_replaced(offer->id, label.name, ending->rank.stamp, limit.deadline);
-      if (!replaced) {
-        co_return replaced.failure();
+    // A removal with a version need not give its reason, and then only a successor tells it from a replacement.
+    if (ending->replaced && !ending->without_successor) {
+      Outcome<bool> has_successor = was_renamed(*offer, record->own, *ending);
+      if (!*has_successor && !label.name.empty()) {
+        has_successor = co_await was_replaced(offer->id, label.name, ending->rank.stamp, limit.deadline);
       }
-      if (*replaced) {
+      if (!has_successor) {
+        co_return has_successor.failure();
+      }
+      if (*has_successor) {
+        ++total->replaced;
         continue;
       }
     }

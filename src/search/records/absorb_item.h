@@ -25,12 +25,15 @@ struct Absorbed {
   size_t refused = 0;
   // Removed listings that were signed anew.
   size_t brought_back = 0;
+  // Ended ones that were not, since they have had a successor.
+  size_t replaced = 0;
 
   Absorbed& operator+=(const Absorbed& other) {
     taken += other.taken;
     undecided += other.undecided;
     refused += other.refused;
     brought_back += other.brought_back;
+    replaced += other.replaced;
     return *this;
   }
 };

@@ -69,6 +69,18 @@ std::optional<Failure> check_limits(const vision::Features& features, const List
   return std::nullopt;
 }
 
+void add_page(Record& record, OwnState page) {
+  OwnState& own = record.own;
+  const size_t of_others =
+      record.counted_listings - std::min(record.counted_listings, own.listings.size() + own.unshown_listings);
+  // The name that was asked for has come out of its turn.
+  std::erase_if(page.listings, [&](const OwnListing& any) { return any.label.name == own.listings.at(0).label.name; });
+  std::ranges::move(page.listings, std::back_inserter(own.listings));
+  own.unshown_listings = page.unshown_listings;
+  own.next = std::move(page.next);
+  record.counted_listings = of_others + own.listings.size() + own.unshown_listings;
+}
+
 }  // namespace
 
 Publisher::Publisher(Runtime& runtime, dht::Dht& dht, index::Index& index, RecordReader& records,
@@ -351,8 +363,11 @@ Task<Outcome<Removal>> Publisher::remove(ImageId id, std::optional<std::string> 
   return remover_.remove({.id = id, .name = std::move(name)}, std::move(limit));
 }
 
-Task<Outcome<Removal>> Publisher::supersede(ImageId id, std::string name, Rank version, WriteLimit limit) {
-  return remover_.remove({.id = id, .name = std::move(name), .only_at = version}, std::move(limit));
+Task<Outcome<Removal>> Publisher::supersede(ImageId id, std::string name, Rank version, WriteLimit limit,
+                                            bool without_successor) {
+  return remover_.remove(
+      {.id = id, .name = std::move(name), .only_at = version, .without_successor = without_successor},
+      std::move(limit));
 }
 
 Task<Outcome<Removal>> Publisher::remove_named(std::string name, WriteLimit limit) {
@@ -365,6 +380,15 @@ Task<Outcome<Record>> Publisher::read_own(ImageId id, std::optional<std::string>
   std::optional<Record> record = co_await records_.read(RecordQuery::of_own(id, key_.id(), std::move(name)), deadline);
   if (!record) {
     co_return unread();
+  }
+  for (OwnState& own = record->own; own.unshown_listings > 0;) {
+    RecordQuery query = RecordQuery::of_own(id, key_.id(), std::nullopt);
+    query.own_after = own.next;
+    std::optional<Record> page = co_await records_.read(std::move(query), deadline);
+    if (!page) {
+      co_return unread();
+    }
+    add_page(*record, std::move(page->own));
   }
   for (OwnListing& listing : record->own.listings) {
     listing.done |= marks.contains(listing.version);

@@ -51,8 +51,10 @@ class Publisher {
   // Removes this publisher's listing of that name, or without a name all of them.
   Task<Outcome<Removal>> remove(ImageId id, std::optional<std::string> name, WriteLimit limit);
   // Ends that listing as a replacement would. Fails with `not_found` if it is live at another rank than `version`. One
-  // that was removed still counts as removed.
-  Task<Outcome<Removal>> supersede(ImageId id, std::string name, Rank version, WriteLimit limit);
+  // that was removed still counts as removed. Without a successor, a restore can bring it back as if it had been
+  // removed.
+  Task<Outcome<Removal>> supersede(ImageId id, std::string name, Rank version, WriteLimit limit,
+                                   bool without_successor = false);
   // Removes this publisher's listings of that name from every image, also those that an earlier publish which failed
   // with `busy` may yet bring.
   Task<Outcome<Removal>> remove_named(std::string name, WriteLimit limit);

@@ -182,11 +182,16 @@ struct OwnEnding {
   bool replaced = false;
   // The catalogue reflects it.
   bool done = false;
+  // With `replaced`.
+  bool without_successor = false;
 };
 
 // One publisher's part in a record.
 struct OwnState {
   std::vector<OwnListing> listings;
+  // A merge can leave it with more than an answer holds. Pass `next` as `own_after` for the others.
+  size_t unshown_listings = 0;
+  std::string next;
   // It has once removed all its listings of the image together.
   bool removed = false;
   // Under some name it has had a listing or a removal, and has no live listing.

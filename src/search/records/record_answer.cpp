@@ -22,6 +22,10 @@ bool is_named(const StoredListing& listing, const wire::RecordQuestion& question
   return question.has_name() && listing.slot.name == layout::Tag{question.name()};
 }
 
+bool is_asked_for(const StoredListing& listing, const wire::RecordQuestion& question) {
+  return !question.has_own_after() || (is_own(listing, question) && bytes_of(listing.slot.name) > question.own_after());
+}
+
 Shown as_many_as_fit(Shown listings) {
   size_t bytes = 0;
   listings.erase(std::ranges::find_if(listings,
@@ -42,7 +46,7 @@ bool is_senior(const StoredRecord& record, const StoredListing& one, const Store
 Shown choose_listings(const StoredRecord& record, const wire::RecordQuestion& question) {
   Shown live;
   for (const StoredListing& listing : record.listings) {
-    if (listing.live && record.summary) {
+    if (listing.live && record.summary && is_asked_for(listing, question)) {
       live.push_back(&listing);
     }
   }
@@ -52,7 +56,8 @@ Shown choose_listings(const StoredRecord& record, const wire::RecordQuestion& qu
   std::ranges::stable_sort(live, [&](const auto* one, const auto* other) { return is_senior(record, *one, *other); });
   std::ranges::stable_sort(live, {}, [&](const StoredListing* listing) {
     const bool own = is_own(*listing, question);
-    return std::pair(!own, !(own && is_named(*listing, question)));
+    const std::string_view place_in_pages = own && question.own_state() ? bytes_of(listing->slot.name) : "";
+    return std::tuple(!own, !(own && is_named(*listing, question)), place_in_pages);
   });
   std::set<layout::Tag> publishers;
   std::erase_if(live, [&](const StoredListing* listing) {
@@ -98,12 +103,22 @@ void describe_own(storage::DiskStore& store, const StoredRecord& record, const S
       own.set_index(index);
     }
   }
+  const auto is_wanted = [&](const auto& any) {
+    return any.live && is_own(any, question) && is_asked_for(any, question);
+  };
+  if (const auto unshown = std::ranges::count_if(record.listings, is_wanted) - state.listings_size();
+      unshown > 0 && !shown.empty()) {
+    state.set_unshown_listings(static_cast<uint32_t>(unshown));
+    state.set_next(std::string(bytes_of(shown.back()->slot.name)));
+  }
   for (const StoredListing& listing : record.listings) {
     if (!listing.live && is_own(listing, question) &&
         (is_named(listing, question) || std::cmp_less(state.ended_size(), kMaxOwnEndings))) {
       state.set_any_name_removed(true);
       state.set_name_removed(state.name_removed() || is_named(listing, question));
       wire::OwnState::Ending& ending = *state.add_ended();
+      ending.set_without_successor(listing.replaced &&
+                                   parse_statement(listing.statement).value_or(wire::Statement()).without_successor());
       ending.set_name(static_cast<uint64_t>(listing.slot.name));
       *ending.mutable_rank() = encode_rank(listing.rank);
       ending.set_replaced(listing.replaced);

@@ -35,6 +35,9 @@ std::string encode_question(const RecordQuery& query) {
   for (const PublisherId& publisher : query.passed_over) {
     question.add_passed_over(static_cast<uint64_t>(layout::tag_of(bytes_of(publisher))));
   }
+  if (query.own_after) {
+    question.set_own_after(*query.own_after);
+  }
   if (query.after) {
     question.set_after(*query.after);
     question.set_one_of_each(query.one_of_each);
@@ -48,7 +51,9 @@ std::string encode_question(const RecordQuery& query) {
 
 // Nothing unless it fits the listings.
 std::optional<OwnState> parse_own(const wire::OwnState& encoded, const std::vector<Listing>& listings) {
-  OwnState state{.removed = encoded.has_removed_at(),
+  OwnState state{.unshown_listings = encoded.unshown_listings(),
+                 .next = encoded.next(),
+                 .removed = encoded.has_removed_at(),
                  .any_name_removed = encoded.any_name_removed(),
                  .name_removed = encoded.name_removed()};
   if (encoded.has_removed_at()) {
@@ -62,6 +67,7 @@ std::optional<OwnState> parse_own(const wire::OwnState& encoded, const std::vect
   }
   for (const wire::OwnState::Ending& ending : encoded.ended()) {
     state.ended.push_back({layout::Tag{ending.name()}, parse_rank(ending.rank()), ending.replaced(), ending.done()});
+    state.ended.back().without_successor = ending.without_successor();
   }
   return state;
 }

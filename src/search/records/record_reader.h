@@ -33,6 +33,8 @@ struct RecordQuery {
   // own state is this publisher's, and its listings come first if the image is crowded.
   std::optional<PublisherId> publisher;
   std::optional<std::string> name;
+  // With the own state: only the listings after its `next`.
+  std::optional<std::string> own_after;
   // Asks for a page of all the listings: empty for the first, and then the `next` of the one before.
   std::optional<std::string> after;
   // The pages have only one listing of each publisher.

@@ -156,7 +156,12 @@ Task<Outcome<Removal>> Remover::remove_from(Target target, WriteLimit limit) {
   if (target.only_at && named != nullptr && named->rank != target.only_at) {
     co_return Failure{Failure::Kind::not_found, "this listing has been changed since that version; read it again"};
   }
-  const size_t removed = target.name ? static_cast<size_t>(named != nullptr) : own.listings.size();
+  const size_t removed =
+      target.name ? static_cast<size_t>(named != nullptr) : own.listings.size() + own.unshown_listings;
+  // A replacement may have come first.
+  target.without_successor &= std::ranges::none_of(own.ended, [&](const OwnEnding& ending) {
+    return ending.name == layout::tag_of(target.name.value_or("")) && ending.replaced && !ending.without_successor;
+  });
   const Removal removal{.removed = removed,
                         .other_listings = before->counted_listings - removed,
                         .has_uncounted_listings = before->has_uncounted_listings};
@@ -207,6 +212,7 @@ Task<Outcome<dht::Batch>> Remover::save_tombstone(Target target, Stamp latest, R
       add_tombstone(tombstone, key_, target.id, as_replaced ? dht::just_after(*version) : *version, target.name,
                     {.stamp = stamp,
                      .only_after = target.only_at,
+                     .without_successor = target.without_successor,
                      .reading = target.with_namesakes ? std::nullopt : std::optional(*reading)});
       return dht_.write(tombstone, {.deadline = limit.deadline, .only_in_epoch = dht::epoch_of(*version)});
     };

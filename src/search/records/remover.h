@@ -34,6 +34,7 @@ class Remover {
     std::optional<std::string> name;
     // As in `Publisher::supersede`.
     std::optional<Rank> only_at;
+    bool without_successor = false;
     // The name's other images are being removed too, so none is to be spared from a replacement.
     bool with_namesakes = false;
   };

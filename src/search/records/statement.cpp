@@ -144,6 +144,7 @@ wire::Statement portable(const wire::Statement& statement, dht::Version stored_a
   kept.set_withdrawal_stamp(statement.withdrawal_stamp());
   kept.set_withdrawn_by_merge(statement.withdrawn_by_merge());
   kept.set_past(statement.past());
+  kept.set_without_successor(statement.without_successor());
   kept.set_inherited(statement.inherited());
   if (statement.inherited() != 0) {
     keep_replaced_keys(statement, kept);
@@ -212,6 +213,7 @@ void add_tombstone(dht::Batch& batch, const PublisherKey& key, ImageId id, dht::
                    const std::optional<std::string>& name, const NewTombstone& tombstone) {
   wire::Statement statement;
   statement.set_removed(true);
+  statement.set_without_successor(tombstone.without_successor);
   statement.set_stamp(static_cast<uint64_t>(tombstone.stamp));
   statement.set_claim(static_cast<uint64_t>(tombstone.claim));
   statement.set_carried(tombstone.carried);

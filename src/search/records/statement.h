@@ -72,6 +72,7 @@ struct NewTombstone {
   dht::Version claim = dht::Version::none;
   // It is refused if a listing of another rank is live.
   std::optional<Rank> only_after;
+  bool without_successor = false;
   // It is refused if it would end more than this.
   std::optional<Reading> reading;
   // It travels with the listing that replaces the one that it ends.

@@ -1,6 +1,4 @@
 // Which images of one name count as each other's successors.
-#include <gtest/gtest-spi.h>
-
 #include "search/archive/latest_listings.h"
 #include "tests/search/archive/backed_up_network.h"
 
@@ -21,11 +19,13 @@ class PagesOfADocument : public testing::Test {
   }
 
   // As a sync does.
-  void remove_with_version(uint32_t number) {
+  void remove_with_version(uint32_t number, bool without_successor = false) {
     const ImageId id = id_of(picture(number));
     const Rank rank = network.stored_at(network.holders_of(id).front(), id).listings.at(0).rank;
-    ASSERT_TRUE(network.world.run(node.publisher().supersede(id, "a", rank, network.soon())));
+    ASSERT_TRUE(network.world.run(node.publisher().supersede(id, "a", rank, network.soon(), without_successor)));
   }
+
+  void delete_page(uint32_t number) { remove_with_version(number, /*without_successor=*/true); }
 
   // As `mosaic restore --bring-back` does.
   Texts bring_back() {
@@ -52,22 +52,29 @@ class PagesOfADocument : public testing::Test {
   std::vector<Backup> backups;
 };
 
-// This and the next show an open bug: journal/bugs/bring-back-skips-a-namesake.md
 TEST_F(PagesOfADocument, OneIsBroughtBackBesideTheOthers) {
-  remove_with_version(2);
+  delete_page(2);
   network.edit(1, {.name = "a", .title = "later"});
-  Texts texts = bring_back();
-  const bool is_back = texts.erase("a=2") == 1;
-  EXPECT_EQ(texts, Texts({"a=later", "a=3"}));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_back), "is_back");
+  EXPECT_EQ(bring_back(), Texts({"a=later", "a=2", "a=3"}));
 }
 
 TEST_F(PagesOfADocument, AllAreBroughtBack) {
   for (const uint32_t number : {1, 2, 3}) {
-    remove_with_version(number);
+    delete_page(number);
   }
-  const bool are_back = bring_back() == Texts({"a=1", "a=2", "a=3"});
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(are_back), "are_back");
+  EXPECT_EQ(bring_back(), Texts({"a=1", "a=2", "a=3"}));
+}
+
+TEST_F(PagesOfADocument, OneIsBroughtBackThoughItsImageHasGotAnUnrelatedNameSince) {
+  delete_page(2);
+  network.add(2, {.name = "unrelated"});
+  EXPECT_TRUE(bring_back().contains("a=2"));
+}
+
+TEST_F(PagesOfADocument, OneStaysReplacedThoughADeletionCameTooLate) {
+  ASSERT_TRUE(network.replace(kOurs, picture(4), {.name = "a", .title = "rescan"}));
+  delete_page(2);
+  EXPECT_EQ(bring_back(), Texts{"a=rescan"});
 }
 
 TEST_F(PagesOfADocument, OneStaysReplacedByARescanThatALaterBackupHas) {
@@ -98,13 +105,11 @@ TEST_F(PagesOfADocument, StayReplacedThoughThatIsRepeated) {
   EXPECT_EQ(bring_back(), Texts{"a=1"});
 }
 
-// An open bug: journal/bugs/bring-back-takes-a-newcomer-for-a-successor.md
 TEST_F(PagesOfADocument, OneIsBroughtBackThoughAnUnrelatedImageHasGotTheNameSince) {
-  remove_with_version(2);
+  delete_page(2);
   network.world.run_for(1min);
   network.add(4, {.name = "a", .title = "unrelated"});
-  const bool is_back = bring_back().contains("a=2");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_back), "is_back");
+  EXPECT_TRUE(bring_back().contains("a=2"));
 }
 
 }  // namespace

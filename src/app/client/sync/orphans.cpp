@@ -65,6 +65,22 @@ struct Orphan {
   Json doubt;
 };
 
+// It tells a restore that the listing may be brought back, unless its file has only moved.
+bool send_deletion(PeerClient& peer, const Survey& survey, const Entry& orphan, bool has_moved) {
+  const ClientRequest without_reason = request_to_end(orphan, survey);
+  ClientRequest request = without_reason;
+  request.target += has_moved ? "" : "&no_successor=true";
+  try {
+    return save_unless_overtaken(peer, request);
+  } catch (const Rejected& rejected) {
+    // A peer of 0.5.0 lacks that parameter.
+    if (rejected.code != "bad_request") {
+      throw;
+    }
+    return save_unless_overtaken(peer, without_reason);
+  }
+}
+
 // False if someone else has changed it. The note comes first, and has all that a file needs when it returns.
 bool end(PeerClient& peer, Survey& survey, const Entry& orphan, Note note) {
   const Entry now = survey.at(orphan.key);
@@ -73,13 +89,13 @@ bool end(PeerClient& peer, Survey& survey, const Entry& orphan, Note note) {
   }
   note.is_gone = true;
   note.gone_since = survey.run_number();
-  note.is_moving = false;
+  const bool has_moved = std::exchange(note.is_moving, false);
   note.is_withdrawn = now.live->is_withdrawn;
   note.texts_when_gone = now.live->texts;
   NoteBatch notes;
   notes.add(orphan.key, note);
   survey.save(peer, notes);
-  if (save_unless_overtaken(peer, request_to_end(now, survey))) {
+  if (send_deletion(peer, survey, now, has_moved)) {
     return true;
   }
   // An earlier try may have ended it.
