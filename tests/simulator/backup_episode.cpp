@@ -1,6 +1,7 @@
 #include "tests/simulator/backup_episode.h"
 
 #include "tests/search/archive/whole_backup.h"
+#include "tests/simulator/editors.h"
 #include "tests/simulator/stories.h"
 #include "tests/simulator/workload.h"
 
@@ -83,12 +84,22 @@ void restore(Simulation& simulation, Peer& peer, Backup backup) {
 
 void back_up_and_restore(Simulation& simulation, const std::set<Widening>& wide) {
   Cluster& cluster = simulation.cluster;
+  std::optional<Editors> editors;
+  if (wide.contains(Widening::texts)) {
+    editors.emplace(simulation);
+  }
   const auto under_load = [&](const auto& work) {
+    if (editors) {
+      editors->keep_writing();
+    }
     const Workload workload(simulation, {});
     const Stories stories(simulation, wide, /*may_pause=*/false);
     simulation.run_for(simulation.world.random().between(1s, 5s));
     work();
     simulation.run_for(simulation.world.random().between(1s, 5s));
+    if (editors) {
+      editors->pause();
+    }
   };
   std::vector<std::pair<Peer*, simulated::MemoryDisk::Snapshot>> old_folders;
   for (Peer* peer : cluster.members()) {
@@ -131,6 +142,10 @@ void back_up_and_restore(Simulation& simulation, const std::set<Widening>& wide)
     const Restarts restarts(simulation, asked);
     restore(simulation, asked, std::move(earlier));
   });
+  if (editors) {
+    simulation.require_settling();
+    editors->require_every_part();
+  }
 }
 
 }  // namespace mosaic::simulator

@@ -6,6 +6,7 @@
 
 #include "dht/consensus/lineage.h"
 #include "tests/simulator/backup_episode.h"
+#include "tests/simulator/editors.h"
 #include "tests/simulator/fork.h"
 #include "tests/simulator/freeze.h"
 #include "tests/simulator/stories.h"
@@ -239,9 +240,17 @@ void Episodes::recover_beside_live_holders() {
   // Ranges move to the newcomers meanwhile.
   simulation_.run_for(1min);
   simulation_.require_settling();
+  std::optional<Editors> editors;
+  if (wide_.contains(Widening::texts)) {
+    set_calendars_right(cluster_);
+    editors.emplace(simulation_);
+  }
   std::vector<Peer*> cut_off = partners();
   cut_off.resize(dht::kHolders);
   Fork fork(simulation_, cut_off);
+  if (editors) {
+    editors->keep_writing();
+  }
   fork.keep_writing();
   simulation_.run_for(kTimeToSeeStuckRanges);
   fork.recover();
@@ -251,7 +260,13 @@ void Episodes::recover_beside_live_holders() {
     fork.interrupt_a_hand_in();
   }
   simulation_.run_for(random_.between({}, 10s));
+  if (editors) {
+    editors->pause();
+  }
   fork.meet();
+  if (editors) {
+    editors->require_every_part();
+  }
   backups_.clear();
 }
 

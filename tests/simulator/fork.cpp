@@ -24,6 +24,12 @@ uint64_t root_of(Peer* peer) { return peer->node->dht().lineage().root(); }
 
 }  // namespace
 
+void set_calendars_right(Cluster& cluster) {
+  for (Peer* peer : cluster.running()) {
+    peer->host.clock().set_calendar_error({});
+  }
+}
+
 Fork::Fork(Simulation& simulation, std::vector<Peer*> cut_off)
     : simulation_(simulation),
       cluster_(simulation.cluster),
@@ -31,9 +37,7 @@ Fork::Fork(Simulation& simulation, std::vector<Peer*> cut_off)
       cut_off_(std::move(cut_off)),
       others_(cluster_.running()),
       next_write_(simulation.world.clock()) {
-  for (Peer* peer : others_) {
-    peer->host.clock().set_calendar_error({});
-  }
+  set_calendars_right(cluster_);
   while (images_.size() < kImagesOfBothSides) {
     images_.push_back(&simulation.users.new_image());
     simulation.world.run(simulation.users.publish(simulation.any_running_peer(), *images_.back()));

@@ -6,6 +6,8 @@
 
 namespace mosaic::simulator {
 
+void set_calendars_right(Cluster& cluster);
+
 // Peers that go on working behind a partition while an operator gives them up. Until the sides have met they disagree,
 // so no answer is checked. Afterwards the last acknowledged write of either must stand. Only calendars can tell which
 // that is, so all are set right, and only images that are published from then on are written to.

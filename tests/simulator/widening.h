@@ -18,7 +18,8 @@ enum class Widening : uint8_t {
   fork,
   freeze,
   backup,
-  restore
+  restore,
+  texts
 };
 
 inline constexpr auto kWidenings = std::to_array<std::pair<const char*, Widening>>({
@@ -33,6 +34,7 @@ inline constexpr auto kWidenings = std::to_array<std::pair<const char*, Widening
     {"freeze", Widening::freeze},
     {"backup", Widening::backup},
     {"restore", Widening::restore},
+    {"texts", Widening::texts},
 });
 
 }  // namespace mosaic::simulator

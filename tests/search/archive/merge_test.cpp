@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "tests/search/archive/backed_up_network.h"
 
 namespace mosaic::search {
@@ -86,6 +88,15 @@ TEST_F(Forks, OfTextsThatReplacementsTookOverTheLaterGivenStands) {
   ASSERT_TRUE(then(other).replace(kOurs, picture(2), {.name = "a"}));
   other.restore(one.back_up());
   EXPECT_EQ(other.catalogue(), Texts{"a=new"});
+}
+
+// An open bug: journal/bugs/replacement-misses-the-other-side.md
+TEST_F(Forks, AReplacementTakesOverAnEarlierEditOfTheOtherSide) {
+  then(one).edit(1, {.name = "a", .title = "new"});
+  ASSERT_TRUE(then(other).replace(kOurs, picture(2), {.name = "a"}));
+  other.restore(one.back_up());
+  EXPECT_EQ(other.texts(1), Texts());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(other.catalogue(), Texts{"a=new"}), "a=old");
 }
 
 TEST_F(Forks, NoTextOrWithdrawalReturnsFromBeforeARemoval) {
