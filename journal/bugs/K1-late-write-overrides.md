@@ -19,6 +19,15 @@ publish and given up, and the proxy held it. In the second it was sent after the
 carry out the other. Only something from the client tells them apart. Requiring that would refuse every `curl` command of the manual.
 `test_a_plain_write_that_a_proxy_passes_on_late_overrides_nothing` is the first run, and is expected to fail.
 
+We weighed these for requests that show a proxy, by `X-Forwarded-For` or `Via`. None helps behind a tunnel, or behind nginx with its defaults, which show nothing.
+
+| way | why not |
+| --- | --- |
+| Refuse them without a limit | It breaks every program that writes through a proxy as the released manual allows |
+| Redirect with 307 to a URL that has a limit | `curl` without `-L` then exits with 0, and has saved nothing. And the peer does not know when the client will give up, so the second request can be late within that limit |
+| Answer `busy`, and take a repeat as a sign of life | A client that tried twice and gave up leaves the same two requests |
+| Send an interim answer, and wait for the close | A proxy that held the request can hold the close as long |
+
 **Cost.** A few `poll` calls for each write, and a header of 35 to 45 bytes on each answer. A client that half closes before the answer, as `nc` may, gets `busy`.
 
 **Tests.** `AbandonedWrites.*` hold up each kind of write at every step; the mutations are `abandoned-publish-sent` and `abandoned-removal-sent`. `tests/http/test_guarded_writes.py` pauses a real peer.

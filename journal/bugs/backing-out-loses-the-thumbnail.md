@@ -8,7 +8,7 @@
 
 **Rejected on paper.** Sending the thumbnail with the renewal, which full stores would refuse.
 
-**What remains,** by reading. If the deposed holder alone has a `busy` write that changes the thumbnail, a renewal still ends without one.
+**Second fix.** The deposed holder may also alone have a `busy` write that changes the thumbnail. So a renewal in a later epoch than its listing's saves the thumbnail again, in a write of its own. It gives that a fifth of its time, and goes on without it if stores are full. `StaleHolder.TakesNoThumbnailFromARenewedListingByAWriteThatOnlyItHas` shows it.
 
 **Cost.** One more small write for each clean-up, in the background.
 

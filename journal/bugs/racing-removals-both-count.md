@@ -1,13 +1,15 @@
-# Racing removals both count the listing
+# Racing removals both counted the listing
 
-**Open.**
+**Found by** the tester of the record, a model. Two removals of one listing were both told `removed: 1`. Two publishers who removed an image's last listings were both told `other_listings: 1`. That happened in 15 to 19 of 20 races.
 
-**Found by** the tester of the record, a model. Two removals of one listing were both told `removed: 1`. Two publishers who removed an image's last listings were both told `other_listings: 1`. That happened in 15 to 19 of 20 races. The listings themselves end correctly.
+**Cause.** The counts came from a read before the tombstone took its version. So did `replaced`.
 
-**Cause.** The counts come from a read before the tombstone takes its version. `replaced` is counted in the same way.
-
-**Not yet tried.** Only the first holder knows what a tombstone ended, but a guard can speak only by refusing. The reply to a saved write needs a field for that, which a [repeated delivery](refused-publish-took-effect.md) must get too.
+**Fix.** The reply to a saved write has a receipt, in which the first holder says what a tombstone ended and what is left. A [repeated delivery](refused-publish-took-effect.md) gets the same one. The read still counts where there is no receipt, as from 0.5.0, and where an earlier try may have been stored by a former first holder.
 
 **Rejected on paper.** Refusing a tombstone whose counts are outdated. Other publishers' writes could then hold up a distant removal for ever.
 
-**Test.** `test_only_one_of_two_racing_removals_counts_the_listing` is expected to fail.
+**What remains.** Each listing is counted once, but the counts need not fit one order. A replacement that gives way counts nothing, and nobody counts a listing that was ended before it arrived.
+
+**Cost.** The first holder reads the record once more for each tombstone.
+
+**Tests.** `OverlappingWrites.TwoRemovalsCountAListingOnce`, `test_only_one_of_two_racing_removals_counts_the_listing`, and the [bursts](../bursts.md).

@@ -10,6 +10,8 @@
 
 **Cost.** The label travels once more, and the first holder reads the record once more.
 
-**What remains.** The intent is still left if the room goes between the two steps, or if only the texts that a replacement takes over pass the limit.
+**Second fix.** A replacement does not know yet what it will take over. So its first probe asks for room for the longest texts. If that is refused, it reads the texts, and asks again. Only an image within 5 KiB of the limit costs those three reads.
 
-**Test.** `Amendments.ARefusedPublishOfTheLargestImageChangesNothing`, whose last line failed before. `test_a_replacement_that_has_no_room_for_the_old_texts_leaves_nothing_to_remove` is expected to fail.
+**What remains.** The intent is still left if another write takes the room between the two steps.
+
+**Test.** `Amendments.ARefusedPublishOfTheLargestImageChangesNothing`, whose last line failed before. `test_a_replacement_that_has_no_room_for_the_old_texts_leaves_nothing_to_remove` shows the second.

@@ -1,4 +1,4 @@
-# A removal by name went round until its deadline (fixed in part)
+# A removal by name went round until its deadline
 
 **Found by** the tester who checked records, a model. [An earlier fix](removed-texts-survive-between-two-images.md) caused it; 9d7d5af passes.
 
@@ -20,4 +20,4 @@ A distant removal has time for about three such looks, which would often show th
 **Tests.** `Replacements.PublishesThatGetNoFurtherThanTheirIntentLetTheRemovalEnd`, which we saw fail without the fix. No test shows that the seals and the last look are needed; that is by argument.
 `tests/system/test_racing_removals.py` has both cases on real peers, the second as an expected failure.
 
-**Outcome.** The second case ends once the tombstones have caught the texts, since the next replacement [notes that it found the name empty](../judging-tombstones.md). A removal that never catches them is still `busy`.
+**Outcome.** The second case ends once the tombstones have caught the texts, since the next replacement [notes that it found the name empty](../judging-tombstones.md). A removal that could never catch them now takes the [right of way](removal-by-id-starves.md).

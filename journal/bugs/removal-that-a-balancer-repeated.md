@@ -14,6 +14,6 @@
 
 **Cost.** One header on each write's answer. Up to 12 s after such a delay. Peers of 0.5.0 send no header, so there the whole time counts.
 
-**What remains.** A repeat within 0.9 s, or of a `POST` or `PATCH`, goes unnoticed. It does harm only if a second proxy also holds the first try back and hides the close.
+That missed a repeat within 0.9 s, or of a `POST` or `PATCH`. Peers now [tell copies by an id](write-that-was-sent-twice.md).
 
 **Tests.** `test_a_removal_that_a_balancer_has_repeated_overrides_nothing`, for the command, Python and the page.

@@ -1,13 +1,13 @@
-# A thumbnail that an edit had withdrawn came back (open in part)
+# A thumbnail that an edit had withdrawn came back
 
 **Found by** the tester of the clients, a model. Its listing was replaced or removed before the next sync, and the picture was published again.
 
-**Cause.** After an ending only the note knows of a withdrawal, and an edit does not change the note.
+**Cause.** After an ending only the sync's note knew of a withdrawal. An edit does not change the note, and the page, Python and HTTP end listings without one.
 
-**Fix.** `publish --replace` and `remove` bring the note up to date before they end a listing.
+**Fix.** A tombstone says whether it ended a withdrawn listing, and one that overwrites it says so again. The first holder refuses a removal that would forget it. `/mine` shows it, and the sync heeds it. The commands also update the note, which is all that works at peers of 0.5.0.
 
-**Still open.** The page, Python and HTTP end listings without notes. That needs the withdrawal in the tombstone. `test_a_withdrawal_outlasts_a_removal_by_another_client` is expected to fail.
+**Rejected on paper.** A list of the withdrawn names in a tombstone of all names. The catalogue has a copy for each name, so that grows with the square of their number. One flag is enough, since the sync heeds any withdrawal of the image.
 
-**Cost.** Such a rescan is sent twice, since its note must come between.
+**Cost.** Up to 5 bytes in a tombstone.
 
-**Tests.** `test_a_withdrawal_that_no_sync_has_seen_outlasts_its_listing`.
+**Tests.** `test_a_withdrawal_that_no_sync_has_seen_outlasts_its_listing` and `test_a_withdrawal_outlasts_a_removal_by_another_client`.

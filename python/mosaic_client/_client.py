@@ -129,7 +129,7 @@ class Client:
             "k": k,
             "min_score": min_score,
             "deadline_ms": deadline_ms,
-            "exhaustive": exhaustive,
+            "exhaustive": exhaustive or None,
             "region": None if region is None else ",".join(str(float(part)) for part in region),
             "page": page,
             "exclude_publisher": self.publisher if others_only else exclude_publisher,

@@ -10,6 +10,7 @@ import json
 import math
 import os
 import re
+import secrets
 import socket
 import ssl
 import threading
@@ -43,6 +44,8 @@ class _Response:
     run: str
     """That of the peer's clock. A proxy's own answers have none."""
     time_at_peer_s: float
+    is_repeated: bool
+    """Another copy of the request may be under way."""
 
 
 class _PeerClocks:
@@ -94,6 +97,7 @@ def _response_of(response: http.client.HTTPResponse) -> _Response:
         int(retry_after) if retry_after.isdecimal() else 1,
         response.getheader("Mosaic-Clock", "").partition(".")[0],
         int(took_ms) / 1000 if took_ms.isdecimal() else 0,
+        response.getheader("Mosaic-Repeated") is not None,
     )
 
 
@@ -101,7 +105,8 @@ def _may_have_failed_over(method: str, not_after: str, response: _Response, take
     """A balancer repeats an idempotent request at another peer if the first is silent. That one may yet get it."""
     suits_another_peer = any(not limit.startswith(response.run) for limit in not_after.split(","))
     was_held_up = taken_s - response.time_at_peer_s >= _QUICKEST_FAILOVER_S
-    return method in ("DELETE", "PUT") and suits_another_peer and was_held_up
+    may_be_repeated = method in ("DELETE", "PUT") or "," not in not_after
+    return response.is_repeated or (may_be_repeated and suits_another_peer and was_held_up)
 
 
 def _is_write(method: str, path: str) -> bool:
@@ -186,6 +191,8 @@ class Connection:
 
     def _error_of(self, response: _Response, is_repeated: bool) -> Exception:
         match response.fields:
+            case {"unknown_route": True, "message": str(message)}:
+                return MosaicError("bad_request", f"{self._url.geturl()} does not serve this request: {message}")
             case {"error": "not_found", "message": str(message)} if is_repeated:
                 return NotFoundAgain("not_found", message)
             case {"error": str(code), "message": str(message)} if response.status < 500:
@@ -196,10 +203,11 @@ class Connection:
         """Once this has returned or raised, the request cannot override a later write."""
         if self._clocks.is_stale() and (response := self._send("GET", "/v1/token")).status != 200:
             return response
+        try_id = secrets.token_hex(8)
         for _ in range(_PeerClocks.MOST_RUNS):
             limit = time.monotonic() + time_s
             not_after = self._clocks.not_after(limit)
-            response = self._write_until(limit, not_after, method, target, body)
+            response = self._write_until(limit, not_after, try_id, method, target, body)
             # A peer refuses, before it does anything, a write that has no limit by its own clock.
             was_for_other_clocks = response.status == 503 and not_after and response.run not in not_after
             if not was_for_other_clocks or not self._learn_clocks():
@@ -215,11 +223,15 @@ class Connection:
             runs.add(run)
         return True
 
-    def _write_until(self, limit: float, not_after: str, method: str, target: str, body: bytes) -> _Response:
+    def _write_until(
+        self, limit: float, not_after: str, try_id: str, method: str, target: str, body: bytes
+    ) -> _Response:
         may_be_under_way = False
         began = time.monotonic()
         try:
-            response = self._send(method, target, body, {"Mosaic-Not-After": not_after} if not_after else {})
+            response = self._send(
+                method, target, body, {"Mosaic-Not-After": not_after, "Mosaic-Try": try_id} if not_after else {}
+            )
             taken_s = time.monotonic() - began
             may_be_under_way = not response.run or _may_have_failed_over(method, not_after, response, taken_s)
             return response

@@ -323,6 +323,8 @@ void Dht::add_write_guard(WriteGuard guard) { parts_->replicator.add_write_guard
 
 void Dht::set_guest_guard(GuestGuard guard) { parts_->replicator.set_guest_guard(std::move(guard)); }
 
+void Dht::set_write_reporter(WriteReporter reporter) { parts_->replicator.set_write_reporter(std::move(reporter)); }
+
 void Dht::add_foreground_write_guard(WriteGuard guard) {
   parts_->replicator.add_foreground_write_guard(std::move(guard));
 }

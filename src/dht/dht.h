@@ -80,6 +80,9 @@ struct Refusal {
   std::string reason;
 };
 
+// What first holders say that a write has changed.
+using Receipts = std::map<Key, std::string>;
+
 struct WriteResult {
   enum class Status : uint8_t {
     // Every entry whose key was not refused is durable at every holder of its range, and those are at least three.
@@ -94,6 +97,8 @@ struct WriteResult {
   std::vector<Refusal> refusals;
   // For `take_version`.
   Version version = Version::none;
+  // Hubs and holders of 0.5.0 give none.
+  Receipts receipts;
 };
 
 struct Recovery {
@@ -116,6 +121,8 @@ struct Holding {
 // Runs at the first holder before it stores an entry. A reason refuses all of that write's entries under the key.
 using WriteGuard = std::function<std::optional<std::string>(const Entry&)>;
 using GuestGuard = std::function<std::optional<std::string>(const Entry&, const Batch& whole_write)>;
+// Runs there once the guards have let the entry pass, just before it is stored. It gives the key's receipt, if any.
+using WriteReporter = std::function<std::optional<std::string>(const Entry&)>;
 
 // What a peer holds and does, counted over all its ranges.
 struct Load {
@@ -215,6 +222,8 @@ class Dht {
   void add_foreground_write_guard(WriteGuard guard);
   // Runs for a guest's entries under the keys that no other guard has refused.
   void set_guest_guard(GuestGuard guard);
+  // A write that is bound to an epoch gets the same receipts however often it arrives.
+  void set_write_reporter(WriteReporter reporter);
   // The epoch in which this peer is the key's first holder, if it is.
   std::optional<Epoch> leads(Key key) const;
   std::optional<Holding> holding(Key key) const;

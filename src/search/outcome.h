@@ -26,6 +26,8 @@ struct Failure {
   // Of a write that was refused for it: the version of a listing, or of its end, that the client has not seen.
   std::string unseen_version{};
   bool unseen_is_ending = false;
+  // With `not_found`: it says nothing of any image.
+  bool is_unknown_route = false;
 };
 
 inline Failure bad_request(std::string message) { return {Failure::Kind::bad_request, std::move(message)}; }

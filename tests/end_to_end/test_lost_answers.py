@@ -87,6 +87,32 @@ def test_a_removal_that_a_balancer_has_repeated_overrides_nothing(network, clien
     assert [listing.title for listing in client.get(image_id)] == ["Later"]
 
 
+@pytest.mark.parametrize("repeats_at", [0, 1], ids=["the same peer", "another"])
+@pytest.mark.parametrize("by", ["command", "remove", "edit", "publish"])
+def test_a_write_that_a_proxy_has_repeated_at_once_overrides_nothing(network, client, new_descriptors, by, repeats_at):
+    first, descriptors = network.peers[0], new_descriptors()
+    image_id = client.publish(descriptors)
+    held = []
+
+    def fail_over(request):
+        request.headers["X-Forwarded-For"] = "127.0.0.1"
+        if request.is_write() and not held:
+            held.append(request)
+        return request.send_to(network.peers[repeats_at] if held else first)
+
+    with proxying(fail_over) as url:
+        behind_proxy = Client(url, first.token)
+        {
+            "command": lambda: mosaic("remove", image_id, "--peer", url, token=first.token),
+            "remove": lambda: behind_proxy.remove(image_id),
+            "edit": lambda: behind_proxy.edit(image_id, title="Earlier"),
+            "publish": lambda: behind_proxy.publish(descriptors, title="Earlier"),
+        }[by]()
+    client.publish(descriptors, title="Later")
+    assert held[0].send_to(first)[0] == 503
+    assert [listing.title for listing in client.get(image_id)] == ["Later"]
+
+
 @pytest.mark.parametrize(("by", "status"), [("command", 503), ("python", 502), ("python", 503)])
 def test_a_late_write_overrides_nothing_after_a_proxys_own_error(peer, client, new_descriptors, by, status):
     descriptors = new_descriptors()

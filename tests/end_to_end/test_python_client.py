@@ -4,7 +4,6 @@ import sys
 
 import numpy as np
 import pytest
-from system.marks import open_bug
 
 from demo import make_edited_copy, wallpapers
 from local_network import REPOSITORY, another_publisher, running_network
@@ -47,12 +46,13 @@ def test_finds_a_picture_from_its_copy(client, tmp_path):
     assert client.remove_named(original.name).removed == 1
 
 
-@open_bug("python-takes-any-404-for-removed")
 def test_a_mistaken_url_is_not_taken_for_a_removal(network, new_descriptors):
     mistaken = Client(network.peers[0].url + "/v1", network.peers[0].token)
     with pytest.raises(MosaicError) as refused:
         mistaken.publish(new_descriptors(), name="new", unless_removed=True)
     assert not isinstance(refused.value, Removed)
+    with pytest.raises(MosaicError):
+        mistaken.thumbnail("0" * 32)
 
 
 def test_refusals_carry_their_code(network, client, new_descriptors):

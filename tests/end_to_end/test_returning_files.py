@@ -160,12 +160,23 @@ def test_a_withdrawal_that_no_sync_has_seen_outlasts_its_listing(peer, client, s
     assert not has_thumbnail(peer, image)
 
 
-@open_bug("withdrawn-thumbnail-returns-after-an-ending")
-def test_a_withdrawal_outlasts_a_removal_by_another_client(peer, client, folder):
+@pytest.mark.parametrize("endings", ["id", "name", "id id", "replace", "replace id"])
+def test_a_withdrawal_outlasts_a_removal_by_another_client(peer, client, scan, folder, endings):
     image = edit(client, "1.tif", thumbnail=False)
+    end = {
+        "id": lambda: client.remove(image),
+        "name": lambda: client.remove_named("1.tif"),
+        "replace": lambda: client.publish(scan("g/other.tif", 5), name="1.tif", replace=True, thumbnail=True),
+    }
+    for ending in endings.split():
+        end[ending]()
+    peer.run("publish", "f/1.tif")
+    assert client.get(image)
+    assert not has_thumbnail(peer, image)
+    peer.run("publish", "f/1.tif", "--force")
     client.remove(image)
     peer.run("publish", "f/1.tif")
-    assert not has_thumbnail(peer, image)
+    assert has_thumbnail(peer, image)
 
 
 def test_the_rescan_of_a_file_that_was_kept_out_is_not_published(peer, client, scan, folder):

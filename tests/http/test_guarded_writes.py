@@ -79,6 +79,7 @@ def test_a_publisher_learns_what_it_has_listed_and_removed(api, descriptors):
 
     api.call("DELETE", "/v1/listings", "name=a")
     ended = [{"name_tag": blake2b(b"a", digest_size=16).hexdigest()[:16], "version": ANY, "replaced": False}]
+    ended[0]["thumbnail_withdrawn"] = True
     assert mine("name=a") == nothing_removed | {
         "listings": [],
         "ended": ended,

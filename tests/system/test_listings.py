@@ -14,7 +14,7 @@ from local_network import wait_for
 
 from .faults import on_own_disks, slow_disks
 from .images import descriptors, features, id_of, one_changed
-from .marks import open_bug, require, takes_minutes
+from .marks import require, takes_minutes
 from .peers import calm_down, found, patiently, running, sure
 from .timing import each, until
 
@@ -211,7 +211,6 @@ def test_a_repeated_replacement_takes_over_only_the_text_that_was_edited(site, o
     assert not wrong, f"{len(wrong)} of {len(outcomes)} went {wrong[0]}"
 
 
-@open_bug("refused-publish-leaves-an-intent")
 def test_a_replacement_that_has_no_room_for_the_old_texts_leaves_nothing_to_remove(site):
     peer, *_ = site.found(3)
     texts = {"title": "t" * 2000, "url": "u" * 2000, "rights": "r" * 1000}

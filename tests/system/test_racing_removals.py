@@ -9,7 +9,7 @@ import pytest
 
 from .faults import cut, heal
 from .images import descriptors, id_of
-from .marks import needs_prompt_cores, open_bug, require, takes_minutes
+from .marks import needs_prompt_cores, require, takes_minutes
 from .peers import kill, patiently, ranges, settle
 from .test_unfinished_replacements import are_refused_for_room
 from .timing import each, meanwhile, together, until
@@ -40,7 +40,6 @@ def test_a_removal_by_name_passes_beside_a_publish_that_full_peers_refuse(site):
 
 
 @needs_prompt_cores
-@open_bug("removal-by-name-never-ends", sometimes=True)
 def test_a_removal_by_name_ends_beside_two_images_that_take_turns(site):
     peer, *_ = site.found(4)
     far = site.distant_client(peer, 150)
@@ -225,7 +224,6 @@ def test_a_publish_that_two_removals_overtake_is_not_forbidden(site, unless_remo
     assert set(each(race, range(16), 4)) <= {200, 503}
 
 
-@open_bug("racing-removals-both-count", sometimes=True)
 def test_only_one_of_two_racing_removals_counts_the_listing(site):
     peer, *_ = site.found(3)
     counts = []

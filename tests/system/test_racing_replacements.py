@@ -69,7 +69,6 @@ def test_four_with_the_image_that_the_name_has_all_succeed(site):
 
 
 @needs_prompt_cores
-@open_bug("careful-loser-of-a-race-is-refused", sometimes=True)
 def test_two_with_new_images_and_unless_removed_both_succeed(site):
     peer, *_ = site.found(4)
     far = [site.distant_client(peer, 40) for _ in range(2)]

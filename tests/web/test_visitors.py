@@ -16,6 +16,7 @@ from selenium.webdriver.support.select import Select
 from writing import release_write
 
 from local_network import REPOSITORY, another_publisher, mosaic
+from mosaic_client import Client
 
 MARKUP = "<b>Village</b>"
 
@@ -54,6 +55,11 @@ def manuals_page(browser, public, site, tmp_path):
     example = re.search(r"```html\n(.*?)```", (REPOSITORY / "docs/website.md").read_text(), re.DOTALL)[1]
     (tmp_path / "index.html").write_text(f"<main>{example.replace('https://search.museum.example', public.url)}</main>")
     return Page(browser, replace(public, url=site))
+
+
+def test_the_python_client_searches_at_the_public_port(public, published):
+    path, image_id = published
+    assert Client(public.url).search(path).results[0].id == image_id
 
 
 def test_the_manuals_page_shows_only_the_latest_files_results(manuals_page, published, tmp_path):

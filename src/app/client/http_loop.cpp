@@ -47,7 +47,7 @@ std::string head_of(const PeerUrl& peer, const ClientRequest& request, const std
     head += fmt::format("Content-Type: {}\r\n", request.content_type);
   }
   if (!request.not_after.empty()) {
-    head += fmt::format("Mosaic-Not-After: {}\r\n", request.not_after);
+    head += fmt::format("Mosaic-Not-After: {}\r\nMosaic-Try: {}\r\n", request.not_after, request.try_id);
   }
   if (!token.empty()) {
     head += fmt::format("Authorization: Bearer {}\r\n", token);
@@ -85,6 +85,7 @@ Task<ClientResponse> exchange_over(Layer& connection, std::string_view head, std
                            .has_retry_after = response.count(beast::http::field::retry_after) > 0,
                            .clock = std::string(response["Mosaic-Clock"]),
                            .time_at_peer = std::chrono::milliseconds(took_ms),
+                           .was_sent_twice = response.count("Mosaic-Repeated") > 0,
                            .has_open_end = !parser.content_length() && !parser.chunked(),
                            .body = std::move(response.body())};
 }
@@ -219,7 +220,7 @@ Task<ClientResponse> HttpLoop::fetch(PeerUrl peer, const ClientRequest& request)
     co_return ClientResponse{.failure = was_kept ? Failure::broken : Failure::not_connected, .body = std::move(*cause)};
   }
   ClientResponse response = co_await exchange(*connection, head, request.body);
-  response.was_sent_twice = was_kept;
+  response.was_sent_twice |= was_kept;
   state_->keep_if_open(peer.address, std::move(connection));
   co_return response;
 }

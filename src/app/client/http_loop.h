@@ -42,6 +42,8 @@ struct ClientRequest {
   std::string body;
   // The Mosaic-Not-After header, or empty.
   std::string not_after;
+  // The Mosaic-Try header, which goes with that.
+  std::string try_id;
   // Over the longest deadline that a peer takes, so that its answer at that time is not missed.
   std::chrono::milliseconds timeout = std::chrono::seconds(70);
 };
@@ -64,7 +66,8 @@ struct ClientResponse {
   std::string clock;
   // The Mosaic-Took header, or zero.
   std::chrono::milliseconds time_at_peer{};
-  // A kept connection broke, so this answers a second copy. The peer may have acted on the first, or may yet.
+  // This answers a second copy, since a kept connection broke or as the peer says. A peer may have acted on the first,
+  // or may yet.
   bool was_sent_twice = false;
   // Only the end of the connection ended the body, so it may be cut off.
   bool has_open_end = false;

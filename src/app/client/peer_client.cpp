@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <random>
 #include <set>
 #include <thread>
 
@@ -34,10 +35,10 @@ bool was_for_other_clocks(const ClientRequest& request, const ClientResponse& re
 
 // A balancer repeats an idempotent request at another peer if the first is silent. That one may yet get it.
 bool may_have_failed_over(const ClientRequest& request, const ClientResponse& response, SteadyClock::duration taken) {
-  const bool suits_another_peer = request.not_after.find(',') != std::string::npos ||
-                                  PeerClocks::run_of(request.not_after) != PeerClocks::run_of(response.clock);
-  return (request.method == "DELETE" || request.method == "PUT") && suits_another_peer &&
-         taken - response.time_at_peer >= kQuickestFailover;
+  const bool is_suspect = request.not_after.find(',') != std::string::npos
+                              ? request.method == "DELETE" || request.method == "PUT"
+                              : PeerClocks::run_of(request.not_after) != PeerClocks::run_of(response.clock);
+  return is_suspect && taken - response.time_at_peer >= kQuickestFailover;
 }
 
 const ClientRequest& clock_request() {
@@ -94,6 +95,8 @@ ClientResponse PeerClient::try_write(ClientRequest request) {
       clocks_.note_none(SteadyClock::now());
     }
   }
+  std::random_device random;
+  request.try_id = fmt::format("{:08x}{:08x}", random(), random());
   ClientResponse response = write_by_known_clocks(request);
   // Such a refusal says nothing of load, and brings one more clock.
   for (size_t learned = 0; learned < PeerClocks::kMostRuns && was_for_other_clocks(request, response); ++learned) {

@@ -233,6 +233,10 @@ bool says_nothing(std::string body) {
   return body.empty() || body == "{}" || body == "null";
 }
 
+Failure unknown_route(std::string message) {
+  return {.kind = Failure::Kind::not_found, .message = std::move(message), .is_unknown_route = true};
+}
+
 Outcome<const Route*> find_route(const HttpRequest& request) {
   std::string other_methods;
   for (const Route& route : kRoutes) {
@@ -244,12 +248,19 @@ Outcome<const Route*> find_route(const HttpRequest& request) {
     }
   }
   if (request.is_public && other_methods.empty()) {
-    return Failure{Failure::Kind::not_found, "this port serves only searches, an image's listings and thumbnails"};
+    return unknown_route("this port serves only searches, an image's listings and thumbnails");
   }
-  return Failure{Failure::Kind::not_found,
-                 other_methods.empty()
-                     ? fmt::format("there is nothing at {:.200}; /openapi.json lists the routes", request.path)
-                     : fmt::format("{:.200} takes {}, not {:.20}", request.path, other_methods, request.method)};
+  return unknown_route(other_methods.empty()
+                           ? fmt::format("there is nothing at {:.200}; /openapi.json lists the routes", request.path)
+                           : fmt::format("{:.200} takes {}, not {:.20}", request.path, other_methods, request.method));
+}
+
+HttpResponse repeated() {
+  HttpResponse response =
+      HttpResponse::of({Failure::Kind::busy,
+                        "another copy of this try may be under way; repeat it once its Mosaic-Not-After has passed"});
+  response.headers += "Mosaic-Repeated: true\r\n";
+  return response;
 }
 
 Failure has_left() { return {Failure::Kind::busy, "this peer has left its network; ask another"}; }
@@ -377,6 +388,14 @@ Reply Api::dispatch(HttpRequest request, double client_share) {
     if (!call.is_awaited()) {
       co_return search::abandoned();
     }
+  }
+  if (route.changes_something() && !request.try_id.empty() && !request.not_after.empty()) {
+    const bool may_be_balanced = request.not_after.find(',') != std::string::npos || !request.forwarded_for.empty();
+    const Time asked = site_.runtime.clock.now();
+    if (!co_await repeats_.is_first(request.try_id, may_be_balanced && site_.node.dht().directory().has_routes())) {
+      co_return repeated();
+    }
+    request.waited += site_.runtime.clock.now() - asked;
   }
   if (route.body == Body::none && !says_nothing(request.body)) {
     co_return bad_request("this request takes no body; put its parameters in the URL");

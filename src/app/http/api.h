@@ -4,6 +4,7 @@
 
 #include "app/http/access.h"
 #include "app/http/client_shares.h"
+#include "app/http/repeats.h"
 #include "app/http/routes.h"
 #include "app/http/run_clock.h"
 #include "app/http/server.h"
@@ -28,6 +29,7 @@ class Api final : public HttpService {
   Access access_;
   RunClock clock_;
   ClientShares clients_{site_.runtime.clock};
+  Repeats repeats_{site_.runtime, site_.node.dht()};
   // Requests being answered, by their route.
   std::map<Reply (*)(Call), size_t> in_flight_;
   bool is_ending_ = false;

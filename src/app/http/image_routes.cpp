@@ -349,6 +349,9 @@ Reply get_own_listings(Call call) {
     ended.push_back({{"name_tag", search::to_hex(bytes_of(ending.name))},
                      {"version", ending.rank.text()},
                      {"replaced", ending.replaced}});
+    if (ending.beneath.thumbnail_withdrawn) {
+      ended.back()["thumbnail_withdrawn"] = true;
+    }
   }
   Json answer = {{"id", call.id.text()},
                  {"listings", std::move(listings)},

@@ -67,6 +67,9 @@ HttpResponse HttpResponse::of(const Failure& failure) {
   if (!failure.unseen_version.empty()) {
     answer[failure.unseen_is_ending ? "ended_at" : "changed_at"] = failure.unseen_version;
   }
+  if (failure.is_unknown_route) {
+    answer["unknown_route"] = true;
+  }
   HttpResponse response = json_response(answer);
   response.status = code.status;
   response.headers = code.headers;

@@ -32,6 +32,7 @@ struct HttpRequest {
   std::string authorization;
   std::string content_type;
   std::string not_after;
+  std::string try_id;
   std::string forwarded_for;
   std::string body;
   // How long its last bytes waited for this peer's thread. Zero if that was too short to tell.

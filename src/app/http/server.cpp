@@ -56,6 +56,7 @@ HttpRequest head_of(const Parser& parser, Address client) {
           .authorization = message[http::field::authorization],
           .content_type = message[http::field::content_type],
           .not_after = message["Mosaic-Not-After"],
+          .try_id = message["Mosaic-Try"],
           .forwarded_for = first_forwarded == end_of_forwarded ? "" : std::prev(end_of_forwarded)->value()};
 }
 

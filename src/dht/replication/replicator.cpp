@@ -75,7 +75,7 @@ std::map<Key, Batch> Replicator::admit(const Batch& batch, const wire::WriteRequ
   const Epoch only_in_epoch = part.only_in_epoch();
   outcome.set_status(wire::WriteReply::SAVED);
   // Judged again, a write could be refused for another that was built on it.
-  const bool is_judged = !part.past_guards() && (only_in_epoch == 0 || !taken_.contains(batch));
+  const bool is_judged = !part.past_guards() && (only_in_epoch == 0 || taken_.find(batch) == nullptr);
   std::set<Key> excluded;
   const auto exclude = [&](Key key, const std::optional<std::string>& reason) {
     // A guard's read may have met damage, and its reason is then no truer than the copy.
@@ -141,7 +141,15 @@ Task<wire::WriteReply> Replicator::take_write(wire::WriteRequest request, bool b
       for (auto& [first, entries] : admit(*batch, part, background, *outcome, reason_bytes)) {
         Replica& replica = *replicas_.containing(first);
         if (!part.wants_version()) {
-          Future<bool> saved = write_as_first_holder(replica, entries, haste_of(request), part.only_in_epoch() != 0);
+          const bool may_come_again = part.only_in_epoch() != 0;
+          const Receipts receipts = background ? Receipts() : receipts_for(entries, may_come_again);
+          for (const auto& [key, text] : receipts) {
+            wire::WriteReply::Receipt& receipt = *outcome->add_receipts();
+            receipt.set_key(static_cast<uint64_t>(key));
+            receipt.set_text(text);
+          }
+          Future<bool> saved = write_as_first_holder(replica, entries, haste_of(request),
+                                                     may_come_again ? std::optional(receipts) : std::nullopt);
           savings.emplace_back(outcome, std::move(entries), std::move(saved));
         } else if (replica.leads()) {
           outcome->set_version(static_cast<uint64_t>(next_version(replica)));
@@ -177,6 +185,19 @@ Task<wire::WriteReply> Replicator::take_write(wire::WriteRequest request, bool b
   co_return reply;
 }
 
+Receipts Replicator::receipts_for(const Batch& batch, bool may_come_again) const {
+  if (const Receipts* earlier = may_come_again ? taken_.find(batch) : nullptr) {
+    return *earlier;
+  }
+  Receipts receipts;
+  for (const Entry& entry : batch) {
+    if (std::optional<std::string> text = reporter_ ? reporter_(entry) : std::nullopt) {
+      receipts[entry.key] = std::move(*text);
+    }
+  }
+  return receipts;
+}
+
 bool Replicator::apply(Replica& replica, const Batch& batch) {
   if (replicas_.lineage().is_invited() || !replicas_.store(replica, batch)) {
     return false;
@@ -186,7 +207,8 @@ bool Replicator::apply(Replica& replica, const Batch& batch) {
   return true;
 }
 
-Future<bool> Replicator::write_as_first_holder(Replica& replica, const Batch& batch, Haste haste, bool may_come_again) {
+Future<bool> Replicator::write_as_first_holder(Replica& replica, const Batch& batch, Haste haste,
+                                               std::optional<Receipts> for_a_repeat) {
   const Promise<bool> saved(context_.clock());
   // Damage can come to light between a caller's check and its write.
   if (!replica.leads() || !replicas_.lineage().is_confirmed() || !context_.can_save_writes(replica.config()) ||
@@ -195,8 +217,8 @@ Future<bool> Replicator::write_as_first_holder(Replica& replica, const Batch& ba
     saved.set(false);
     return saved.future();
   }
-  if (may_come_again) {
-    taken_.add(batch, context_.now());
+  if (for_a_repeat) {
+    taken_.add(batch, std::move(*for_a_repeat), context_.now());
   }
   auto open = std::ranges::find_if(gathering_, [&](const std::shared_ptr<Round>& round) {
     return round->config.range == replica.config().range && round->config.epoch == replica.config().epoch &&

@@ -25,9 +25,10 @@ class Replicator {
   void add_write_guard(WriteGuard guard) { guards_.push_back(std::move(guard)); }
   void add_foreground_write_guard(WriteGuard guard) { foreground_guards_.push_back(std::move(guard)); }
   void set_guest_guard(GuestGuard guard) { guest_guard_ = std::move(guard); }
+  void set_write_reporter(WriteReporter reporter) { reporter_ = std::move(reporter); }
   Version next_version(const Replica& replica);
   Future<bool> write_as_first_holder(Replica& replica, const Batch& batch, Haste haste = Haste::prompt,
-                                     bool may_come_again = false);
+                                     std::optional<Receipts> for_a_repeat = std::nullopt);
 
   // Fails the writes that were waiting on an epoch that has ended, so that they are retried in the new one.
   void epoch_changed(Range range);
@@ -57,6 +58,7 @@ class Replicator {
   std::map<Key, Batch> admit(const Batch& batch, const wire::WriteRequest::Part& part, bool background,
                              wire::WriteReply::Outcome& outcome, size_t& reason_bytes);
   Task<wire::ForwardReply> take_forward(wire::Forward forward);
+  Receipts receipts_for(const Batch& batch, bool may_come_again) const;
   bool apply(Replica& replica, const Batch& batch);
 
   void schedule_flush(Haste haste);
@@ -72,6 +74,7 @@ class Replicator {
   std::vector<WriteGuard> guards_;
   std::vector<WriteGuard> foreground_guards_;
   GuestGuard guest_guard_;
+  WriteReporter reporter_;
   // Only those that are bound to an epoch, since no other first holder can get them.
   TakenWrites taken_;
   uint64_t tickets_ = 0;

@@ -2,10 +2,10 @@
 #pragma once
 
 #include <deque>
-#include <unordered_set>
+#include <unordered_map>
 #include <utility>
 
-#include "dht/entry.h"
+#include "dht/dht.h"
 #include "runtime/clock.h"
 #include "runtime/hash.h"
 
@@ -13,15 +13,19 @@ namespace mosaic::dht {
 
 class TakenWrites {
  public:
-  bool contains(const Batch& batch) const { return hashes_.contains(hash64(batch.bytes())); }
+  // Null unless it was taken.
+  const Receipts* find(const Batch& batch) const {
+    const auto found = by_hash_.find(hash64(batch.bytes()));
+    return found == by_hash_.end() ? nullptr : &found->second;
+  }
 
-  void add(const Batch& batch, Time now) {
+  void add(const Batch& batch, Receipts receipts, Time now) {
     while (!by_age_.empty() && (by_age_.size() >= kMost || now - by_age_.front().first > kKeptFor)) {
-      hashes_.erase(by_age_.front().second);
+      by_hash_.erase(by_age_.front().second);
       by_age_.pop_front();
     }
-    if (const auto [hash, is_new] = hashes_.insert(hash64(batch.bytes())); is_new) {
-      by_age_.emplace_back(now, *hash);
+    if (const auto [taken, is_new] = by_hash_.try_emplace(hash64(batch.bytes()), std::move(receipts)); is_new) {
+      by_age_.emplace_back(now, taken->first);
     }
   }
 
@@ -31,7 +35,7 @@ class TakenWrites {
   static constexpr size_t kMost = 65536;
 
   std::deque<std::pair<Time, uint64_t>> by_age_;
-  std::unordered_set<uint64_t> hashes_;
+  std::unordered_map<uint64_t, Receipts> by_hash_;
 };
 
 }  // namespace mosaic::dht

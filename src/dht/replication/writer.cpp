@@ -63,6 +63,11 @@ struct Writer::Job {
         result.refusals.push_back({Key{refusal.key()}, refusal.reason()});
       }
     }
+    for (const wire::WriteReply::Receipt& receipt : outcome.receipts()) {
+      if (!leaves_unsaved(outcome, Key{receipt.key()})) {
+        result.receipts[Key{receipt.key()}] = receipt.text();
+      }
+    }
     if (extras.on_answer) {
       for (const Entry& entry : sent) {
         if (!leaves_unsaved(outcome, entry.key)) {

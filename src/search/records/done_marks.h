@@ -13,7 +13,8 @@ class DoneMarks {
  public:
   DoneMarks(Clock& clock, dht::Dht& dht) : clock_(clock), dht_(dht) {}
 
-  void add(ImageId id, layout::Slot slot, dht::Version version, bool at_once);
+  // `have_hit` has the packed tombstones that the listing carries, if none of them has missed an edit.
+  void add(ImageId id, layout::Slot slot, dht::Version version, bool at_once, std::string_view have_hit);
   // The versions of the image's marks that its holders may not have yet.
   std::set<dht::Version> unsaved(ImageId id) const;
 

@@ -9,6 +9,7 @@
 #include "search/records/new_record.h"
 #include "search/records/publisher.h"
 #include "search/records/statement.h"
+#include "search/records/tombstone_receipt.h"
 #include "search/records/write_failures.h"
 
 namespace mosaic::search {
@@ -90,6 +91,7 @@ std::optional<Duration> grace_if_untidy(storage::DiskStore& store, ImageId id) {
 Finisher::Finisher(Runtime& runtime, dht::Dht& dht, storage::DiskStore& store, index::Index& index)
     : runtime_(runtime), dht_(dht), store_(store), index_(index), pace_(kFewestWorkers) {
   dht.add_write_guard([this](const dht::Entry& entry) { return guard(entry); });
+  dht.set_write_reporter([&store](const dht::Entry& entry) { return receipt_for(store, entry); });
   watcher_.spawn(watch_ranges());
 }
 

@@ -13,6 +13,9 @@ namespace mosaic::search {
 
 namespace {
 
+// With their tags and lengths.
+constexpr size_t kMostInheritedBytes = kMaxTitleBytes + kMaxUrlBytes + kMaxRightsBytes + 16;
+
 // A listing that asks to be stored, and the record that it would join.
 struct Arrival {
   storage::DiskStore& store;
@@ -76,8 +79,16 @@ std::optional<Objection> object_to_revival(const Arrival& arrival) {
     return std::nullopt;
   }
   const auto ended = std::ranges::find(record.listings, arrival.slot, &StoredListing::slot);
-  const std::optional<Rank> removed_at =
-      ended != record.listings.end() ? ended->rank : rank_of_removal(arrival.store, record.id, arrival.slot.publisher);
+  std::optional<Rank> removed_at = rank_of_removal(arrival.store, record.id, arrival.slot.publisher);
+  if (ended != record.listings.end()) {
+    // A rival replacement ends this very publish's intent, which is no removal that it could undo.
+    const bool is_since_intent =
+        statement.first_intent() != 0 && ended->version > dht::Version{statement.first_intent()};
+    const std::optional<Rank> hidden = is_since_intent ? ended->beneath.last_ending : std::nullopt;
+    if (hidden != Rank()) {
+      removed_at = std::max(removed_at, std::optional(hidden.value_or(ended->rank)));
+    }
+  }
   const std::optional<Rank> ignored =
       statement.has_unless_removed_after() ? std::optional(parse_rank(statement.unless_removed_after())) : std::nullopt;
   return removed_at > ignored ? std::optional(Objection{.kind = Objection::Kind::removed}) : std::nullopt;
@@ -185,7 +196,12 @@ std::optional<Objection> object_to_shared_key(const Arrival& arrival) {
 }
 
 std::optional<Objection> object_to_size(const Arrival& arrival) {
-  size_t bytes = room_for(arrival.statement.label());
+  size_t label_bytes = arrival.statement.label().size();
+  // A replacement's first probe does not know yet what it will take over.
+  if (arrival.version == dht::Version::none && arrival.statement.left_out() != 0) {
+    label_bytes += kMostInheritedBytes;
+  }
+  size_t bytes = room_for("") + label_bytes;
   for (const StoredListing& other : arrival.record.listings) {
     if (other.live && other.slot.publisher == arrival.slot.publisher && other.slot != arrival.slot) {
       bytes += room_for(other.encoded_label);
@@ -193,7 +209,7 @@ std::optional<Objection> object_to_size(const Arrival& arrival) {
   }
   // A merge can leave a publisher with more than its room.
   const StoredListing* stored = live_listing(arrival.record, arrival.slot);
-  const bool grows = stored == nullptr || stored->encoded_label.size() < arrival.statement.label().size();
+  const bool grows = stored == nullptr || stored->encoded_label.size() < label_bytes;
   if (bytes > kMaxListingBytesPerPublisher && grows) {
     return Objection{.kind = Objection::Kind::too_many_listings};
   }

@@ -18,7 +18,11 @@ inline constexpr char kCatalogueKind = 'c';
 inline constexpr char kDoneKind = 'd';
 inline constexpr char kSeniorityKind = 'e';
 inline constexpr char kFenceKind = 'f';
+// Says that the tombstones which a listing carries have all hit.
+inline constexpr char kHitKind = 'h';
 inline constexpr char kIntentKind = 'i';
+// Never stored. See app/http/repeats.h.
+inline constexpr char kTryKind = 'j';
 inline constexpr char kListingKind = 'l';
 // No part of a record. See search/notes.
 inline constexpr char kNoteKind = 'n';

@@ -5,6 +5,7 @@
 #include "dht/era.h"
 #include "search/records/catalogue_entry.h"
 #include "search/records/guard.h"
+#include "search/records/right_of_way.h"
 #include "search/records/stored_record.h"
 #include "search/records/write_failures.h"
 
@@ -62,6 +63,7 @@ Task<Outcome<dht::Version>> ListingWriter::announce(PublishJob* job) {
   if (may_be_set_back && !co_await recall_lost(job)) {
     co_return unread();
   }
+  job->first_intent = job->first_intent != dht::Version::none ? job->first_intent : *version;
   // A removal by name must be able to find every listing, however this publish ends.
   if (!job->edit.name.empty() && !co_await save_intent(job, *version)) {
     co_return not_saved("the listing's name");
@@ -100,6 +102,8 @@ Task<Outcome<dht::Version>> ListingWriter::take_version(PublishJob* job) {
     outline.set_label(layout::encode_label(job->label()));
     outline.set_amends(static_cast<uint64_t>(job->stored.version));
     outline.set_origin(static_cast<uint64_t>(job->seniority));
+    const bool may_grow = job->purpose == PublishJob::Purpose::replace && !job->knows_legacy;
+    outline.set_left_out(may_grow ? static_cast<uint32_t>(job->edit.left_out().to_ulong()) : 0);
     dht::Batch probe;
     probe.add({image.key, layout::slot_name(layout::kProbeKind, image, slot), {}, outline.SerializeAsString()});
     const dht::WriteResult result = co_await dht_.take_version_unless_refused(std::move(probe), job->limit.deadline);
@@ -115,10 +119,29 @@ Task<Outcome<dht::Version>> ListingWriter::take_version(PublishJob* job) {
       co_return result.version;
     } else if (result.refusals.empty()) {
       co_return not_saved("the image's record");
+    } else if (objection.kind == Objection::Kind::removal_goes_first &&
+               clock_.now() + kRightOfWayPoll < job->limit.deadline) {
+      co_await Sleep(clock_, kRightOfWayPoll);
+    } else if (may_grow && objection.kind == Objection::Kind::too_many_listings) {
+      if (!co_await preview_legacy(job)) {
+        co_return unread();
+      }
     } else if (std::optional<Failure> failure = co_await meet(job, std::move(objection))) {
       co_return *failure;
     }
   }
+}
+
+Task<bool> ListingWriter::preview_legacy(PublishJob* job) {
+  const Outcome<Namesakes> namesakes = co_await names_.find(job->edit.name, job->limit.deadline);
+  if (!namesakes) {
+    co_return false;
+  }
+  std::optional<Legacy> legacy =
+      co_await names_.read_legacy(job->edit.name, job->without_spared(*namesakes), job->heir(), job->limit.deadline);
+  job->knows_legacy = legacy.has_value();
+  job->legacy = std::move(legacy).value_or(Legacy());
+  co_return job->knows_legacy;
 }
 
 Task<std::optional<Failure>> ListingWriter::meet(PublishJob* job, Objection objection) {
@@ -186,6 +209,7 @@ Task<ListingWriter::Renewal> ListingWriter::renew(ImageId id, std::string name, 
     }
     const dht::WriteResult result = co_await send(&job, *version);
     if (is_saved(result)) {
+      co_await renew_thumbnail(&job, *version);
       dht::Batch mark;
       if (job.stored.done) {
         mark.add({id.key, layout::slot_name(layout::kDoneKind, id, slot), *version, {}});
@@ -202,6 +226,20 @@ Task<ListingWriter::Renewal> ListingWriter::renew(ImageId id, std::string name, 
   co_return job.stored.version == dht::Version::none ? Renewal::not_live : Renewal::failed;
 }
 
+// A deposed first holder may alone have another thumbnail, whose listing the renewal outranks. Full stores refuse this
+// write, and must not hold up a removal.
+Task<> ListingWriter::renew_thumbnail(const PublishJob* job, dht::Version version) {
+  const KeptThumbnail& kept = job->stored_thumbnail;
+  if (kept.bytes.empty() || kept.is_shared || dht::epoch_of(job->stored.version) == dht::epoch_of(version)) {
+    co_return;
+  }
+  const ImageId id = job->record.id;
+  dht::Batch thumbnail;
+  thumbnail.add({id.key, layout::slot_name(layout::kThumbnailKind, id, layout::Slot::of(key_.id(), job->edit.name)),
+                 version, kept.bytes});
+  co_await dht_.write(std::move(thumbnail), {.deadline = clock_.now() + ((job->limit.deadline - clock_.now()) / 5)});
+}
+
 dht::Batch ListingWriter::sign(PublishJob& job, dht::Version version, std::optional<Stamp> overtaken_at) const {
   const Stamp latest = std::max({job.stamp, job.stored.rank.stamp, job.lost.stamp, job.legacy.latest_stamp});
   const bool renews = job.purpose == PublishJob::Purpose::renew;
@@ -214,6 +252,7 @@ dht::Batch ListingWriter::sign(PublishJob& job, dht::Version version, std::optio
     job.stamp_parts(listing);
   }
   listing.replaces = tombstones_of(job);
+  job.sent = {listing.replaces.bytes(), listing.thumbnail};
   listing.replaced_keys = job.stored.replaced_keys;
   dht::Batch statements;
   add_listing(statements, key_, job.record, version, listing);
@@ -237,6 +276,7 @@ dht::Batch ListingWriter::sign(PublishJob& job, dht::Version version, std::optio
 dht::Batch ListingWriter::tombstones_of(const PublishJob& job) const {
   Namesakes ended = job.replaced;
   ended.versions.insert(job.replaced_earlier.versions.begin(), job.replaced_earlier.versions.end());
+  ended.beneath.insert(job.replaced_earlier.beneath.begin(), job.replaced_earlier.beneath.end());
   dht::Batch tombstones = names_.first_tombstones(job.edit.name, ended, {.stamp = job.stamp, .carried = true});
   size_t count = ended.versions.size();
   for (const dht::Entry& kept : job.kept_tombstones()) {

@@ -13,6 +13,8 @@ class ListingWriter {
   // Registers the guard that holds publishes back while their records await a hand-in.
   ListingWriter(Clock& clock, dht::Dht& dht, RecordReader& records, Names& names, const PublisherKey& key);
 
+  const PublisherId& publisher() const { return key_.id(); }
+
   // A version under which the listing may be sent. The job learns of the live listing on the way.
   Task<Outcome<dht::Version>> announce(PublishJob* job);
   // Sends the listing and its record, and meets the objections that need no new version.
@@ -21,11 +23,14 @@ class ListingWriter {
   // that is final, or that ends a renewal, is given only once a confirmed read agrees.
   Task<std::optional<Failure>> meet(PublishJob* job, Objection objection);
   // Saves the live listing again, unchanged, so that every tombstone that the image `rival` carries for it is too low
-  // for good. It sends no body, thumbnail or postings, so full stores take it unless its texts are long.
+  // for good. It needs no body, thumbnail or postings saved, so full stores take it unless its texts are long.
   Task<Renewal> renew(ImageId id, std::string name, ImageId rival, WriteLimit limit);
 
  private:
   Task<Outcome<dht::Version>> take_version(PublishJob* job);
+  // Tells a replacement what it would take over now, before it has left any trace.
+  Task<bool> preview_legacy(PublishJob* job);
+  Task<> renew_thumbnail(const PublishJob* job, dht::Version version);
   Task<bool> save_intent(PublishJob* job, dht::Version version);
   // Tells the job what the catalogue knows beyond the record. False if either could not be read.
   Task<bool> recall_lost(PublishJob* job);

@@ -17,6 +17,7 @@ Objection Objection::parse(std::string_view reason) {
       .thumbnail = {encoded.thumbnail(), encoded.shows_shared_thumbnail(), encoded.frees_shared_thumbnail()},
       .stamp = Stamp{encoded.stamp()},
       .tombstone = dht::Batch::parse(encoded.tombstone()).value_or(dht::Batch()),
+      .ends_withdrawn = encoded.ends_withdrawn(),
       .awaits_hand_in = encoded.awaits_hand_in()};
   for (ByteReader reader(encoded.keypoints()); !reader.done();) {
     objection.geometry.keypoints.push_back(reader.read<vision::Keypoint>());
@@ -46,6 +47,7 @@ std::string Objection::reason() const {
   encoded.set_shows_shared_thumbnail(thumbnail.is_shared);
   encoded.set_frees_shared_thumbnail(thumbnail.frees_shared);
   encoded.set_stamp(static_cast<uint64_t>(stamp));
+  encoded.set_ends_withdrawn(ends_withdrawn);
   encoded.set_awaits_hand_in(awaits_hand_in);
   encoded.set_tombstone(tombstone.bytes());
   for (const layout::Tag name : names) {

@@ -34,7 +34,7 @@ struct Objection {
     ended = 't',
     // The tombstone would miss an edit of a listing that it is to end. Take a new version.
     edited_since = 'e',
-    // The removal would end listings that it has not read. Add them, and take a new version.
+    // The tombstone would end or overwrite what its writer has not read. Add that, and send it again.
     unread = 'u',
     // A statement with a lower version outranks this one. Sign it with a later stamp.
     stamp_too_low = 'p',
@@ -55,6 +55,8 @@ struct Objection {
     // Another image has the same key, and postings know no more of an id. It is listed, or has yet to be cleaned up.
     key_taken = 'c',
     key_not_free_yet = 'w',
+    // See RightOfWay. Ask again shortly. Only from level 2 on.
+    removal_goes_first = 'g',
     too_many_listings = 'm',
     bad_signature = 's',
   };
@@ -74,6 +76,7 @@ struct Objection {
   dht::Batch tombstone;
   // With `unread`.
   std::vector<layout::Tag> names;
+  bool ends_withdrawn = false;
   // With `edited_since`: as in the NewListing that the tombstone would miss.
   std::optional<dht::Key> spared_from;
   // With `in_debt`: the true reason is that another copy of the record is on its way. Ask again.

@@ -11,8 +11,10 @@ wire::OwnListing encode_own_listing(const OwnListing& listing) {
   encoded.set_done(listing.done);
   encoded.set_has_thumbnail(listing.has_thumbnail);
   encoded.set_replaces(listing.replaces.bytes());
+  encoded.set_replaces_have_hit(listing.replaces_have_hit);
   encoded.mutable_replaced_keys()->Add(listing.replaced_keys.begin(), listing.replaced_keys.end());
   encoded.set_inherited(static_cast<uint32_t>(listing.inherited.to_ulong()));
+  encoded.set_inherited_withdrawal(listing.inherited_withdrawal);
   encoded.set_origin(static_cast<uint64_t>(listing.origin));
   if (listing.published != Rank()) {
     *encoded.mutable_published() = encode_rank(listing.published);
@@ -43,8 +45,10 @@ OwnListing parse_own_listing(const wire::OwnListing& encoded, Label label) {
           .done = encoded.done(),
           .has_thumbnail = encoded.has_thumbnail(),
           .replaces = dht::Batch::parse(encoded.replaces()).value_or(dht::Batch()),
+          .replaces_have_hit = encoded.replaces_have_hit(),
           .replaced_keys = {encoded.replaced_keys().begin(), encoded.replaced_keys().end()},
           .inherited = encoded.inherited(),
+          .inherited_withdrawal = encoded.inherited_withdrawal(),
           .origin = dht::Version{encoded.origin()},
           .published = parse_rank(encoded.published()),
           .withdrawal_stamp = Stamp{encoded.withdrawal_stamp()},

@@ -15,11 +15,60 @@ bool needs_live_listing(const PublishJob& job) {
   return job.purpose == PublishJob::Purpose::amend || job.purpose == PublishJob::Purpose::renew;
 }
 
+// The listing of its own image that it builds on.
+const OwnListing& base(const PublishJob& job) {
+  static const OwnListing kNone;
+  if (!job.legacy.begins_afresh) {
+    return job.stored;
+  }
+  const auto before = job.legacy.sources.find(job.record.id);
+  return before != job.legacy.sources.end() ? before->second : kNone;
+}
+
+ListingEdit overlay(const PublishJob& job) {
+  ListingEdit overlay{.name = job.edit.name};
+  if (!job.legacy.begins_afresh) {
+    return overlay;
+  }
+  overlay = job.earlier.overlay;
+  const std::array texts = {&overlay.title, &overlay.url, &overlay.rights};
+  for (size_t i = 0; i < texts.size(); ++i) {
+    if (job.stored.edits.texts.at(i) > job.saved_at) {
+      *texts.at(i) = job.stored.label.*Label::kTexts.at(i);
+    }
+  }
+  if (job.stored.edits.withdrawal > job.saved_at) {
+    overlay.withdraws_thumbnail = job.stored.label.thumbnail_withdrawn;
+  }
+  return overlay;
+}
+
+std::optional<std::string> overlaid_thumbnail(const PublishJob& job) {
+  if (!job.legacy.begins_afresh) {
+    return std::nullopt;
+  }
+  const std::string& stored = job.stored_thumbnail.bytes;
+  return stored != job.earlier.saved.thumbnail ? stored : job.earlier.overlaid_thumbnail;
+}
+
+// Unless it is withdrawn.
+std::string thumbnail(const PublishJob& job) {
+  if (std::optional<std::string> overlaid = overlaid_thumbnail(job)) {
+    return std::move(*overlaid);
+  }
+  const Legacy& legacy = job.legacy;
+  const bool is_replaced = legacy.heir_is_replaced || legacy.is_replaced(job.record.id, base(job).version);
+  const std::string& kept = legacy.begins_afresh ? job.earlier.thumbnail_before : job.stored_thumbnail.bytes;
+  const bool has_brought_it = !legacy.begins_afresh && job.stored.origin <= job.saved_at;
+  return !is_replaced && !kept.empty() && (job.record.thumbnail.empty() || has_brought_it) ? kept
+                                                                                           : job.record.thumbnail;
+}
+
 Label own_label(const PublishJob& job) {
-  if (job.legacy.is_replaced(job.record.id, job.stored.version)) {
+  if (job.legacy.is_replaced(job.record.id, base(job).version)) {
     return {};
   }
-  const Label& label = job.lost.version > job.stored.version ? job.lost.label : job.stored.label;
+  const Label& label = job.lost.version > base(job).version ? job.lost.label : base(job).label;
   if (!job.legacy.heir_keeps) {
     return label;
   }
@@ -34,14 +83,14 @@ ListingEdit edit_after(const PublishJob& job, dht::Version own_try) {
   if (own_try == dht::Version::none) {
     return edit;
   }
-  const Label::Texts edited = job.stored.edits.texts_after(own_try);
+  const Label::Texts edited = job.stored.edits.texts_after(own_try) & ~job.stored.inherited;
   const std::array texts = {&edit.title, &edit.url, &edit.rights};
   for (size_t i = 0; i < texts.size(); ++i) {
     if (edited[i] && texts.at(i)->has_value()) {
       *texts.at(i) = job.stored.label.*Label::kTexts.at(i);
     }
   }
-  if (job.stored.edits.withdrawal > own_try && edit.withdraws_thumbnail) {
+  if (job.stored.edits.withdrawal > own_try && !job.stored.inherited_withdrawal && edit.withdraws_thumbnail) {
     edit.withdraws_thumbnail = job.stored.label.thumbnail_withdrawn;
   }
   return edit;
@@ -54,11 +103,21 @@ bool may_undo_a_later_write(const PublishJob& job) {
 }
 
 Label::Texts inherited(const PublishJob& job) {
-  if (job.replaced.versions.empty()) {
+  if (job.replaced.versions.empty() && !job.legacy.begins_afresh) {
     return job.stored.inherited & job.edit.left_out();
   }
-  return (own_label(job).empty_texts() | (job.legacy.heir_caught_up ? job.stored.inherited : Label::Texts())) &
-         job.edit.left_out();
+  return (own_label(job).empty_texts() | (job.legacy.heir_caught_up ? base(job).inherited : Label::Texts())) &
+         job.edit.left_out() & overlay(job).left_out();
+}
+
+bool inherits_withdrawal(const PublishJob& job) {
+  if (job.edit.withdraws_thumbnail || overlay(job).withdraws_thumbnail) {
+    return false;
+  }
+  if (job.replaced.versions.empty() && !job.legacy.begins_afresh) {
+    return job.stored.inherited_withdrawal;
+  }
+  return !own_label(job).thumbnail_withdrawn || (job.legacy.heir_caught_up && base(job).inherited_withdrawal);
 }
 
 dht::Version emptied_at(const PublishJob& job) {
@@ -102,7 +161,8 @@ void adopt_geometry(PublishJob& job, layout::Geometry stored) {
 }  // namespace
 
 bool PublishJob::can_stand_in() const {
-  return !only && !(edit.unless_removed && (was_listed || stored.version != dht::Version::none));
+  return !only && (legacy.contested & edit.left_out()).none() &&
+         !(edit.unless_removed && std::max(listed_at, stored.version) != dht::Version::none);
 }
 
 bool PublishJob::leaves_no_trace_on(const Winner& winner) const {
@@ -119,20 +179,63 @@ bool PublishJob::leaves_no_trace_on(const Winner& winner) const {
       winner.listing.turn.left_out & edit.left_out() & ~winner.listing.inherited & ~label.empty_texts();
   const bool kept_thumbnail = winner.listing.has_thumbnail && !winner.listing.turn.brought_thumbnail;
   const bool ends_kept_parts = winner.id != record.id && (kept_texts.any() || kept_thumbnail);
-  return !adds_to_image && !ends_kept_parts && handed_on == label &&
+  // It would have been refused between that ending and the winner.
+  const bool follows_an_ending = edit.unless_removed && listed_at != dht::Version::none && winner.id == record.id &&
+                                 winner.listing.origin > listed_at;
+  return !follows_an_ending && !adds_to_image && !ends_kept_parts && handed_on == label &&
          edit.withdraws_thumbnail.value_or(label.thumbnail_withdrawn) == label.thumbnail_withdrawn;
+}
+
+Namesakes PublishJob::without_spared(Namesakes namesakes) const {
+  std::erase_if(namesakes.versions, [&](const auto& namesake) {
+    return namesake.first == record.id || (only && !only->contains(namesake.first));
+  });
+  return namesakes;
+}
+
+Heir PublishJob::heir() const {
+  // With other tombstones, another replacement has built on it, and may have ended what it took over from.
+  const bool is_own_work = stored.version != dht::Version::none && stored.origin <= saved_at &&
+                           stored.replaces.bytes() == earlier.saved.tombstones;
+  return is_own_work ? Heir{record.id, stored, saved_at, earlier.before} : Heir{.id = record.id, .stored = stored};
+}
+
+bool PublishJob::spares_an_outliver() const {
+  return std::ranges::any_of(replaced_earlier.versions,
+                             [&](const auto& spared) { return legacy.possible_outlivers.contains(spared.first); });
+}
+
+void PublishJob::end_round(dht::Version version) {
+  std::map<ImageId, OwnListing> before = legacy.sources;
+  std::erase_if(before, [&](const auto& source) {
+    return legacy.live.contains(source.first) && !legacy.ended.contains(source.first);
+  });
+  if (lost.version > base(*this).version) {
+    before[record.id] = {.label = lost.label, .version = lost.version};
+  }
+  earlier = {.before = std::move(before),
+             .thumbnail_before = legacy.begins_afresh ? earlier.thumbnail_before : stored_thumbnail.bytes,
+             .saved = sent,
+             .overlay = overlay(*this),
+             .overlaid_thumbnail = overlaid_thumbnail(*this)};
+  saved_at = version;
 }
 
 Label PublishJob::label() const {
   Label before = own_label(*this);
   if (legacy.heir_caught_up) {
-    before.copy_from(*legacy.heir_caught_up, stored.inherited);
+    before.copy_from(*legacy.heir_caught_up, base(*this).inherited);
+    if (base(*this).inherited_withdrawal) {
+      before.thumbnail_withdrawn = legacy.heir_caught_up->thumbnail_withdrawn;
+    }
   }
   before.fill_from(legacy.label);
-  return edit_after(*this, saved_at).applied_to(before);
+  return overlay(*this).applied_to(edit_after(*this, saved_at).applied_to(before));
 }
 
-dht::Batch PublishJob::owed_tombstones() const { return stored.done ? dht::Batch() : stored.replaces; }
+dht::Batch PublishJob::owed_tombstones() const {
+  return stored.done || stored.replaces_have_hit ? dht::Batch() : stored.replaces;
+}
 
 dht::Batch PublishJob::kept_tombstones() const {
   return replaced.versions.empty() ? stored.replaces : owed_tombstones();
@@ -143,12 +246,10 @@ NewListing PublishJob::listing(dht::Version version) const {
   const Edits edited = edits(*this, now, version);
   const bool is_new = stored.version == dht::Version::none;
   const bool would_revive = is_new || !(needs_live_listing(*this) || edit.unless_removed);
-  const bool has_brought_it = !is_new && stored.origin <= saved_at;
-  const bool keeps_thumbnail =
-      !now.thumbnail_withdrawn && (record.thumbnail.empty() || has_brought_it) && !stored_thumbnail.bytes.empty();
-  const std::string brought_thumbnail = now.thumbnail_withdrawn ? "" : record.thumbnail;
+  const std::string shown = now.thumbnail_withdrawn ? "" : thumbnail(*this);
+  const bool keeps_thumbnail = !shown.empty() && shown != record.thumbnail;
   return {.label = now,
-          .thumbnail = keeps_thumbnail ? stored_thumbnail.bytes : brought_thumbnail,
+          .thumbnail = shown,
           .stamp = stamp,
           .published = would_revive ? std::nullopt : std::optional(stored.published),
           .withdrawal_stamp = is_new || edited.withdrawal == version ? stamp : stored.withdrawal_stamp,
@@ -158,8 +259,10 @@ NewListing PublishJob::listing(dht::Version version) const {
           .completes = completes,
           .unless_removed = edit.unless_removed,
           .unless_removed_after = edit.unless_removed_after,
+          .first_intent = edit.unless_removed ? first_intent : dht::Version::none,
           .frees_shared_thumbnail = stored_thumbnail.frees_shared,
           .inherited = inherited(*this),
+          .inherited_withdrawal = inherits_withdrawal(*this),
           .turn = turn,
           .emptied_at = emptied_at(*this),
           .edits = edited,
@@ -235,6 +338,8 @@ std::optional<Failure> PublishJob::meet(Objection objection) {
       return Failure{Failure::Kind::busy,
                      "the network has yet to finish earlier publishes; try again later, and if that keeps failing, "
                      "see whether peers are down or their disks are full"};
+    case Objection::Kind::removal_goes_first:
+      return Failure{Failure::Kind::busy, "your listings of this image are being removed; try again"};
     case Objection::Kind::key_taken:
       return bad_request(
           "by a rare chance, another image's id begins with the same 16 digits, and the index cannot hold both; "

@@ -40,6 +40,7 @@ struct PublishJob {
   // Of a removal or a listing that it follows without amending it.
   PartStamps least_part_stamps{};
   bool ranges_tried = false;
+  dht::Version first_intent = dht::Version::none;
   // Of its latest try that was saved, and of the latest whose epoch ended before it was.
   dht::Version saved_at = dht::Version::none;
   dht::Version cut_short_at = dht::Version::none;
@@ -56,13 +57,31 @@ struct PublishJob {
   // Listings that it spares, though one of those had replaced them. They must still count as the older.
   Namesakes replaced_earlier;
   Legacy legacy;
+  // Of the listing that it has sent last.
+  struct Sent {
+    std::string tombstones;
+    std::string thumbnail;
+  } sent;
+  // What lets a later round begin afresh.
+  struct EarlierRounds {
+    // As in Heir.
+    std::map<ImageId, OwnListing> before;
+    std::string thumbnail_before;
+    Sent saved;
+    // What other writes did to its own listing between those rounds. They count as later than all of them.
+    ListingEdit overlay;
+    std::optional<std::string> overlaid_thumbnail;
+  } earlier;
+  bool knows_legacy = false;
+  // The images whose listings its own tombstones have ended, in all its rounds.
+  std::set<ImageId> ended;
   // Of the try that has gone ahead last.
   dht::Version claim = dht::Version::none;
   Turn turn;
   // Of all its tries, once one has gone ahead.
   std::optional<dht::Version> first_claim;
-  // With `unless_removed`: the name listed this image when it began.
-  bool was_listed = false;
+  // With `unless_removed`: the version at which the name listed this image when it began.
+  dht::Version listed_at = dht::Version::none;
   bool has_rivals = false;
   // A rival has done all that it would have, so it sends no listing.
   bool is_superseded = false;
@@ -73,6 +92,13 @@ struct PublishJob {
   bool can_stand_in() const;
   // Whether all would be as it is now if this replacement had taken its turn just before the winner.
   bool leaves_no_trace_on(const Winner& winner) const;
+  // Those that it is to end.
+  Namesakes without_spared(Namesakes namesakes) const;
+  Heir heir() const;
+  // It carries on the tombstone of a listing which it spares, and which may have outlived that.
+  bool spares_an_outliver() const;
+  // Its listing is saved at that version, but a tombstone has missed.
+  void end_round(dht::Version version);
   Label label() const;
   // The tombstones of an unfinished replacement, which would be lost with the listing that this one overwrites.
   dht::Batch owed_tombstones() const;

@@ -3,11 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <iterator>
 #include <ranges>
 
 #include "dht/directory/directory.h"
 #include "search/records/filing_choice.h"
+#include "search/records/tombstone_receipt.h"
 #include "search/records/write_failures.h"
 
 namespace mosaic::search {
@@ -79,6 +79,17 @@ void add_page(Record& record, OwnState page) {
   own.unshown_listings = page.unshown_listings;
   own.next = std::move(page.next);
   record.counted_listings = of_others + own.listings.size() + own.unshown_listings;
+}
+
+void note_ended(PublishJob& job, const dht::WriteResult& tombstones) {
+  for (const ImageId id : job.replaced.versions | std::views::keys) {
+    const std::optional<wire::TombstoneReceipt> receipt = find_receipt(tombstones.receipts, id.key);
+    const bool is_refused = std::ranges::count(tombstones.refusals, id.key, &dht::Refusal::key) > 0;
+    if (receipt ? receipt->ended() > 0 : job.legacy.live.contains(id) && !is_refused) {
+      job.ended.insert(id);
+      job.legacy.ended.insert(id);
+    }
+  }
 }
 
 }  // namespace
@@ -173,7 +184,9 @@ Task<Outcome<Published>> Publisher::draft_and_save(vision::Features features, Pu
     if (!record) {
       co_return record.failure();
     }
-    job.was_listed = record->own.find(job.edit.name) != nullptr;
+    if (const OwnListing* listed = record->own.find(job.edit.name)) {
+      job.listed_at = listed->version;
+    }
     const std::optional<Rank> ended_at = rank_of_ending(record->own, job.edit.name);
     if (ended_at && job.edit.has_missed(*ended_at)) {
       co_return not_seen(*ended_at, true);
@@ -195,7 +208,6 @@ Task<Outcome<Published>> Publisher::draft_and_save(vision::Features features, Pu
 
 Task<Outcome<Published>> Publisher::save_all(PublishJob* job) {
   const Time deadline = job->limit.deadline;
-  std::set<ImageId> replaced;
   std::optional<Time> first_missed_at;
   for (;;) {
     // The record goes first: postings without one could never be found again, to be finished or deleted.
@@ -209,7 +221,6 @@ Task<Outcome<Published>> Publisher::save_all(PublishJob* job) {
     if (!co_await save_postings_and_catalogue_entry(job, *version)) {
       co_return not_saved("the image's postings");
     }
-    std::ranges::copy(job->legacy.live | std::views::keys, std::inserter(replaced, replaced.end()));
     const Outcome<bool> has_hit = co_await end_replaced(job);
     if (!has_hit) {
       co_return has_hit.failure();
@@ -217,11 +228,11 @@ Task<Outcome<Published>> Publisher::save_all(PublishJob* job) {
     if (*has_hit) {
       // Rivals may be waiting for the mark.
       done_marks_.add(job->record.id, layout::Slot::of(id(), job->edit.name), *version,
-                      job->turn.claim != dht::Version::none);
-      co_return Published{.id = job->record.id, .label = job->label(), .replaced = replaced.size()};
+                      job->turn.claim != dht::Version::none, job->spares_an_outliver() ? "" : job->sent.tombstones);
+      co_return Published{.id = job->record.id, .label = job->label(), .replaced = job->ended.size()};
     }
     // It goes round again, and takes over the edit that it has missed. If that recurs, a rival is doing the same.
-    job->saved_at = *version;
+    job->end_round(*version);
     first_missed_at = first_missed_at.value_or(runtime_.clock.now());
     co_await turns_.back_off(job, *first_missed_at);
     job->ticket = co_await dht_.admission().admit_write(deadline, job->limit.client_share);
@@ -257,9 +268,10 @@ Task<Outcome<bool>> Publisher::end_replaced(PublishJob* job) {
   const std::string& name = job->edit.name;
   const NewTombstone tombstone{.stamp = job->stamp, .claim = job->claim};
   dht::WriteResult result = co_await names_.end(name, job->replaced, tombstone, while_awaited);
+  note_ended(*job, result);
   if (is_saved(result)) {
-    const Names::Finality finality =
-        co_await names_.outrank_earlier_epochs(name, job->legacy.live, tombstone, job->limit.deadline);
+    const Namesakes live{.versions = job->legacy.live, .beneath = job->legacy.beneath};
+    const Names::Finality finality = co_await names_.outrank_earlier_epochs(name, live, tombstone, job->limit.deadline);
     if (finality == Names::Finality::failed) {
       co_return not_all_ended();
     }

@@ -158,10 +158,14 @@ struct OwnListing {
   // A read gives the rest only for the name that was asked for.
   // The tombstones of the listings that it replaces. A read gives only their names and versions.
   dht::Batch replaces;
+  // Their replacement succeeded, so a listing that is later than one of them was published anew.
+  bool replaces_have_hit = false;
   // What a merge has kept of them.
   std::vector<uint64_t> replaced_keys;
   // The texts that it only took over from those.
   Label::Texts inherited;
+  // Likewise whether the thumbnail is withdrawn.
+  bool inherited_withdrawal = false;
   // The version at which it was first published, before any amendment.
   dht::Version origin = dht::Version::none;
   // As in NewListing.
@@ -173,6 +177,14 @@ struct OwnListing {
   Edits edits;
 };
 
+// What a tombstone's writer has found in its place.
+struct Beneath {
+  // Of any listing that it ends, or that a tombstone which it overwrites had ended.
+  bool thumbnail_withdrawn = false;
+  // Set if it ends only an intent: the rank of the listing's last true ending, or the lowest if it has had none.
+  std::optional<Rank> last_ending;
+};
+
 // A name under which the publisher has had a listing or a removal, and has no live listing.
 struct OwnEnding {
   layout::Tag name{};
@@ -182,6 +194,7 @@ struct OwnEnding {
   bool replaced = false;
   // The catalogue reflects it.
   bool done = false;
+  Beneath beneath;
   // With `replaced`.
   bool without_successor = false;
 };

@@ -123,6 +123,10 @@ void describe_own(storage::DiskStore& store, const StoredRecord& record, const S
       *ending.mutable_rank() = encode_rank(listing.rank);
       ending.set_replaced(listing.replaced);
       ending.set_done(record.is_done(store, listing));
+      // With a rank for each, a publisher's state could outgrow a message.
+      *ending.mutable_beneath() = encode_beneath(
+          is_named(listing, question) ? listing.beneath
+                                      : Beneath{.thumbnail_withdrawn = listing.beneath.thumbnail_withdrawn});
     }
   }
 }

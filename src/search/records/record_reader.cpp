@@ -66,7 +66,8 @@ std::optional<OwnState> parse_own(const wire::OwnState& encoded, const std::vect
     state.listings.push_back(parse_own_listing(own, listings[own.index()].label));
   }
   for (const wire::OwnState::Ending& ending : encoded.ended()) {
-    state.ended.push_back({layout::Tag{ending.name()}, parse_rank(ending.rank()), ending.replaced(), ending.done()});
+    state.ended.push_back({layout::Tag{ending.name()}, parse_rank(ending.rank()), ending.replaced(), ending.done(),
+                           parse_beneath(ending.beneath())});
     state.ended.back().without_successor = ending.without_successor();
   }
   return state;

@@ -8,6 +8,7 @@
 #include "search/records/catalogue_entry.h"
 #include "search/records/objection.h"
 #include "search/records/statement.h"
+#include "search/records/tombstone_receipt.h"
 #include "search/records/write_failures.h"
 
 namespace mosaic::search {
@@ -19,6 +20,7 @@ using Status = dht::WriteResult::Status;
 constexpr size_t kImagesAtOnce = 256;
 // Several times what a publisher can have on one image. So many still fit a tombstone.
 constexpr size_t kMostNamesRead = 8192;
+constexpr size_t kMissesForRightOfWay = 2;
 
 Reading reading_of(const OwnState& own, const std::optional<std::string>& name) {
   if (name) {
@@ -55,6 +57,7 @@ Task<Outcome<Removal>> Remover::remove_named(std::string name, WriteLimit limit)
   // saved its intent before that listing ended, so the next look finds it, and it then counts as the earlier write.
   Removals removals;
   std::vector<dht::Version> claims;
+  const RightOfWay::Road road = RightOfWay::to_name(layout::Slot::of(key_.id(), name));
   for (size_t looks = 1;; ++looks) {
     Outcome<Namesakes> namesakes = co_await names_.find(name, limit.deadline);
     if (!namesakes) {
@@ -69,6 +72,9 @@ Task<Outcome<Removal>> Remover::remove_named(std::string name, WriteLimit limit)
     claims.push_back(is_whole ? namesakes->claim : namesakes->first_claim);
     if (is_whole && std::ranges::count(claims, namesakes->claim) > 2) {
       break;
+    }
+    if (namesakes->claim != claims.front()) {
+      right_of_way_.take(road);
     }
     // Images that take turns are removed together, since the texts may move faster than the looks.
     const auto was_removed = [&](const auto& namesake) { return removals.contains(namesake.first); };
@@ -89,6 +95,9 @@ Task<Outcome<Removal>> Remover::remove_named(std::string name, WriteLimit limit)
     if (std::optional<Failure> failure = co_await remove_from_all(std::move(*namesakes), name, limit, &removals)) {
       co_return *failure;
     }
+  }
+  if (!claims.empty() && claims.back() != claims.front()) {
+    right_of_way_.give_up(road);
   }
   Removal total{.wrote = !removals.empty()};
   for (const Removal& removal : removals | std::views::values) {
@@ -112,7 +121,7 @@ Task<bool> Remover::was_emptied_since(dht::Version claim, std::string name, Name
 
 Task<bool> Remover::are_only_intents(std::string name, Namesakes namesakes, Time deadline) {
   // A replacement may have read the texts and not yet stored them. Once its intent is sealed, it must read again.
-  const std::optional<Legacy> legacy = co_await names_.read_legacy(name, namesakes, {}, {}, deadline);
+  const std::optional<Legacy> legacy = co_await names_.read_legacy(name, namesakes, {}, deadline);
   if (!legacy || !legacy->live.empty()) {
     co_return false;
   }
@@ -145,7 +154,7 @@ Task<std::optional<Failure>> Remover::remove_from_all(Namesakes namesakes, std::
 }
 
 Task<Outcome<Removal>> Remover::remove_from(Target target, WriteLimit limit) {
-  // The read only supplies the counts and a first guess at the names. The tombstone is written whatever it shows.
+  // The read only supplies a first guess at the counts and the names. The tombstone is written whatever it shows.
   const std::optional<Record> before =
       co_await records_.read(RecordQuery::of_own(target.id, key_.id(), target.name), limit.deadline);
   if (!before) {
@@ -162,9 +171,9 @@ Task<Outcome<Removal>> Remover::remove_from(Target target, WriteLimit limit) {
   target.without_successor &= std::ranges::none_of(own.ended, [&](const OwnEnding& ending) {
     return ending.name == layout::tag_of(target.name.value_or("")) && ending.replaced && !ending.without_successor;
   });
-  const Removal removal{.removed = removed,
-                        .other_listings = before->counted_listings - removed,
-                        .has_uncounted_listings = before->has_uncounted_listings};
+  Removal removal{.removed = removed,
+                  .other_listings = before->counted_listings - removed,
+                  .has_uncounted_listings = before->has_uncounted_listings};
 
   Stamp latest = own.latest_stamp();
   // In a rebuilt range, the catalogue may have a later statement than the record.
@@ -179,7 +188,8 @@ Task<Outcome<Removal>> Remover::remove_from(Target target, WriteLimit limit) {
     latest = std::max(latest, lost->stamp);
   }
   Reading reading = reading_of(own, target.name);
-  const Outcome<dht::Batch> tombstone = co_await save_tombstone(target, latest, &reading, limit);
+  target.is_withdrawn = has_withdrawal(own, target.name);
+  const Outcome<dht::Batch> tombstone = co_await save_tombstone(target, latest, &reading, &removal, limit);
   if (!tombstone) {
     co_return tombstone.failure();
   }
@@ -197,9 +207,17 @@ Task<Outcome<Removal>> Remover::remove_from(Target target, WriteLimit limit) {
   co_return removal;
 }
 
-Task<Outcome<dht::Batch>> Remover::save_tombstone(Target target, Stamp latest, Reading* reading, WriteLimit limit) {
+Task<Outcome<dht::Batch>> Remover::save_tombstone(Target target, Stamp latest, Reading* reading, Removal* counts,
+                                                  WriteLimit limit) {
+  std::optional<dht::Version> kept_version;
+  bool may_be_stored = false;
+  const RightOfWay::Road road = RightOfWay::to_image(target.id, layout::tag_of(bytes_of(key_.id())));
+  size_t misses = 0;
   for (bool as_replaced = target.only_at.has_value();;) {
-    const std::optional<dht::Version> version = co_await dht_.take_version(target.id.key, limit.deadline);
+    std::optional<dht::Version> version = std::exchange(kept_version, std::nullopt);
+    if (!version) {
+      version = co_await dht_.take_version(target.id.key, limit.deadline);
+    }
     if (!version) {
       co_return not_saved("the removal");
     }
@@ -213,7 +231,8 @@ Task<Outcome<dht::Batch>> Remover::save_tombstone(Target target, Stamp latest, R
                     {.stamp = stamp,
                      .only_after = target.only_at,
                      .without_successor = target.without_successor,
-                     .reading = target.with_namesakes ? std::nullopt : std::optional(*reading)});
+                     .reading = target.with_namesakes ? std::nullopt : std::optional(*reading),
+                     .beneath = Beneath{.thumbnail_withdrawn = target.is_withdrawn}});
       return dht_.write(tombstone, {.deadline = limit.deadline, .only_in_epoch = dht::epoch_of(*version)});
     };
     dht::WriteResult result = co_await send(stamp_after(latest, clock_));
@@ -221,15 +240,27 @@ Task<Outcome<dht::Batch>> Remover::save_tombstone(Target target, Stamp latest, R
       result = co_await send(lower.begin()->second);
     }
     if (is_saved(result)) {
+      if (const std::optional<wire::TombstoneReceipt> receipt = find_receipt(result.receipts, target.id.key)) {
+        *counts = {std::max<size_t>(receipt->ended(), may_be_stored ? counts->removed : 0), receipt->other_listings(),
+                   receipt->has_uncounted_listings()};
+      }
+      if (misses >= kMissesForRightOfWay) {
+        right_of_way_.give_up(road);
+      }
       co_return tombstone;
     }
     if (result.status == Status::epoch_over) {
+      may_be_stored = true;
       continue;
     }
     Objection objection = Objection::parse(result.refusals.empty() ? "" : result.refusals.front().reason);
     latest = std::max(latest, objection.stamp);
     switch (objection.kind) {
       case Objection::Kind::edited_since:
+        if (++misses >= kMissesForRightOfWay) {
+          right_of_way_.take(road);
+        }
+        break;
       case Objection::Kind::stamp_too_low:
       case Objection::Kind::stamp_too_high:
         break;
@@ -239,6 +270,9 @@ Task<Outcome<dht::Batch>> Remover::save_tombstone(Target target, Stamp latest, R
       case Objection::Kind::unread:
         reading->names.insert(objection.names.begin(), objection.names.end());
         reading->backed_out.insert(objection.listing.version);
+        target.is_withdrawn |= objection.ends_withdrawn;
+        // A new one would cover the names that were listed meanwhile, and be refused for those.
+        kept_version = version;
         if (reading->names.size() > kMostNamesRead ||
             !co_await back_out(target.id, std::move(objection.listing), limit)) {
           co_return not_saved("the removal");

@@ -10,6 +10,7 @@
 #include "search/records/listing_writer.h"
 #include "search/records/names.h"
 #include "search/records/record_reader.h"
+#include "search/records/right_of_way.h"
 #include "search/records/write_limit.h"
 
 namespace mosaic::search {
@@ -37,6 +38,8 @@ class Remover {
     bool without_successor = false;
     // The name's other images are being removed too, so none is to be spared from a replacement.
     bool with_namesakes = false;
+    // It is known to have a withdrawn thumbnail.
+    bool is_withdrawn = false;
   };
 
   Remover(Clock& clock, dht::Dht& dht, RecordReader& records, Names& names, ListingWriter& writer,
@@ -57,8 +60,9 @@ class Remover {
   Task<std::optional<Failure>> remove_from_all(Namesakes namesakes, std::string name, WriteLimit limit,
                                                Removals* removals);
   Task<Outcome<Removal>> remove_from(Target target, WriteLimit limit);
-  // Returns its one entry. Afterwards, `reading` has every name that it has ended.
-  Task<Outcome<dht::Batch>> save_tombstone(Target target, Stamp latest, Reading* reading, WriteLimit limit);
+  // Returns its one entry. Afterwards, `reading` has every name that it has ended, and `counts` are corrected.
+  Task<Outcome<dht::Batch>> save_tombstone(Target target, Stamp latest, Reading* reading, Removal* counts,
+                                           WriteLimit limit);
   // Afterwards, each listing that this unfinished replacement was to end has ended, or is safe from it for good.
   Task<bool> back_out(ImageId id, OwnListing replacement, WriteLimit limit);
   // The same for one of the tombstones that it carries.
@@ -70,6 +74,7 @@ class Remover {
   Names& names_;
   ListingWriter& writer_;
   const PublisherKey& key_;
+  RightOfWay right_of_way_{clock_, dht_};
 };
 
 }  // namespace mosaic::search

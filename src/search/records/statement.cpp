@@ -110,6 +110,20 @@ wire::Rank encode_rank(Rank rank) {
 
 Rank parse_rank(const wire::Rank& encoded) { return {Stamp{encoded.stamp()}, dht::Version{encoded.version()}}; }
 
+wire::Beneath encode_beneath(const Beneath& beneath) {
+  wire::Beneath encoded;
+  encoded.set_thumbnail_withdrawn(beneath.thumbnail_withdrawn);
+  if (beneath.last_ending) {
+    *encoded.mutable_last_ending() = encode_rank(*beneath.last_ending);
+  }
+  return encoded;
+}
+
+Beneath parse_beneath(const wire::Beneath& encoded) {
+  return {encoded.thumbnail_withdrawn(),
+          encoded.has_last_ending() ? std::optional(parse_rank(encoded.last_ending())) : std::nullopt};
+}
+
 std::optional<wire::Statement> parse_statement(std::string_view value) {
   wire::Statement statement;
   if (value.empty() || !statement.ParseFromArray(value.data(), static_cast<int>(value.size()))) {
@@ -153,6 +167,9 @@ wire::Statement portable(const wire::Statement& statement, dht::Version stored_a
   *kept.mutable_part_ages() = statement.part_ages();
   *kept.mutable_lenders() = statement.lenders();
   kept.set_carried(statement.carried());
+  if (statement.beneath().thumbnail_withdrawn()) {
+    kept.mutable_beneath()->set_thumbnail_withdrawn(true);
+  }
   return kept;
 }
 
@@ -178,12 +195,14 @@ void add_listing(dht::Batch& batch, const PublisherKey& key, const NewRecord& re
   if (listing.unless_removed_after) {
     *statement.mutable_unless_removed_after() = encode_rank(*listing.unless_removed_after);
   }
+  statement.set_first_intent(static_cast<uint64_t>(listing.first_intent));
   statement.set_frees_shared_thumbnail(listing.frees_shared_thumbnail);
   statement.set_geometry(static_cast<uint64_t>(geometry.tag()));
   statement.set_detail(geometry.detail());
   statement.set_replaces(listing.replaces.bytes());
   statement.mutable_replaced_keys()->Add(listing.replaced_keys.begin(), listing.replaced_keys.end());
   statement.set_inherited(static_cast<uint32_t>(listing.inherited.to_ulong()));
+  statement.set_inherited_withdrawal(listing.inherited_withdrawal);
   statement.set_claim(static_cast<uint64_t>(listing.turn.claim));
   statement.set_left_out(static_cast<uint32_t>(listing.turn.left_out.to_ulong()));
   statement.set_brought_thumbnail(listing.turn.brought_thumbnail);
@@ -219,6 +238,9 @@ void add_tombstone(dht::Batch& batch, const PublisherKey& key, ImageId id, dht::
   statement.set_carried(tombstone.carried);
   if (tombstone.only_after) {
     *statement.mutable_only_after() = encode_rank(*tombstone.only_after);
+  }
+  if (tombstone.beneath) {
+    *statement.mutable_beneath() = encode_beneath(*tombstone.beneath);
   }
   if (tombstone.reading) {
     wire::Reading& reading = *statement.mutable_reading();

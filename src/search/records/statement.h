@@ -34,6 +34,8 @@ struct NewListing {
   layout::Tag completes{};
   bool unless_removed = false;
   std::optional<Rank> unless_removed_after;
+  // With that: later tombstones that end only an intent do not count.
+  dht::Version first_intent = dht::Version::none;
   // The write deletes the shared thumbnail.
   bool frees_shared_thumbnail = false;
   // Tombstones for whoever finishes the publish to send, since no other peer could sign them.
@@ -42,6 +44,8 @@ struct NewListing {
   std::vector<uint64_t> replaced_keys;
   // The texts that it only took over from those listings.
   Label::Texts inherited;
+  // Likewise whether the thumbnail is withdrawn.
+  bool inherited_withdrawal = false;
   Turn turn;
   // The latest claim, of all the replacements that led to it, whose turn found no live listing of the name.
   dht::Version emptied_at = dht::Version::none;
@@ -77,6 +81,8 @@ struct NewTombstone {
   std::optional<Reading> reading;
   // It travels with the listing that replaces the one that it ends.
   bool carried = false;
+  // It is refused if that is outdated.
+  std::optional<Beneath> beneath;
 };
 
 // Adds its thumbnail too. `record` must be sent in the same write.
@@ -98,6 +104,8 @@ EncodedEdits edits_by_merge(const wire::Statement& listing, dht::Version stored_
 
 wire::Rank encode_rank(Rank rank);
 Rank parse_rank(const wire::Rank& encoded);
+wire::Beneath encode_beneath(const Beneath& beneath);
+Beneath parse_beneath(const wire::Beneath& encoded);
 
 // Checks no signature. Nothing for an empty value, which is what clean-up leaves of a dead listing.
 std::optional<wire::Statement> parse_statement(std::string_view value);

@@ -22,11 +22,12 @@ struct WideTombstone {
   dht::Version version = dht::Version::none;
   Rank rank;
   std::string portable_statement;
+  Beneath beneath;
 
   static WideTombstone of(const dht::Entry& entry, layout::Tag publisher) {
     const wire::Statement statement = parse_statement(entry.value).value_or(wire::Statement());
     return {publisher, entry.version, rank_of(statement, entry.version),
-            portable(statement, entry.version).SerializeAsString()};
+            portable(statement, entry.version).SerializeAsString(), parse_beneath(statement.beneath())};
   }
 };
 
@@ -37,6 +38,7 @@ void describe_live(wire::Statement statement, StoredListing& listing) {
   listing.replaces = std::move(*statement.mutable_replaces());
   listing.replaced_keys.assign(statement.replaced_keys().begin(), statement.replaced_keys().end());
   listing.inherited = statement.inherited();
+  listing.inherited_withdrawal = statement.inherited_withdrawal();
   listing.origin = statement.origin() != 0 ? dht::Version{statement.origin()} : listing.version;
   listing.published = published_rank_of(statement, listing.version);
   listing.withdrawal_stamp = Stamp{statement.withdrawal_stamp()};
@@ -70,12 +72,14 @@ StoredListing judge(const dht::Entry& entry, layout::Slot slot, const WideTombst
     const Rank own = rank_of(*statement, entry.version);
     listing.rank = std::max(own, tombstone.rank);
     listing.replaced = counts_as_replaced(own);
+    listing.beneath = parse_beneath(statement->beneath());
     listing.statement = entry.value;
   } else if (listing.has_text ? entry.version < tombstone.version : entry.version <= tombstone.version) {
     // Clean-up has left an empty entry at the version that ended the listing.
     listing.version = listing.has_text ? tombstone.version : entry.version;
     listing.statement = tombstone.portable_statement;
     listing.ended_with_all = true;
+    listing.beneath = tombstone.beneath;
   } else if (listing.has_text && entry.version < fence) {
     listing.version = fence;
   } else if (listing.has_text) {
@@ -167,6 +171,14 @@ std::vector<std::pair<dht::Version, layout::Tag>> publishers_by_seniority(storag
   });
   std::ranges::sort(oldest);
   return oldest;
+}
+
+bool have_hit(storage::DiskStore& store, ImageId id, const StoredListing& carrier) {
+  if (carrier.replaces.empty()) {
+    return false;
+  }
+  const auto mark = store.get(id.key, layout::slot_name(layout::kHitKind, id, carrier.slot));
+  return mark && mark->value == bytes_of(layout::tag_of(carrier.replaces));
 }
 
 void keep_oldest(storage::DiskStore& store, const StoredRecord& record,
@@ -283,7 +295,7 @@ bool StoredRecord::is_done(storage::DiskStore& store, const StoredListing& listi
 }
 
 bool StoredRecord::owes_tombstones(storage::DiskStore& store, const StoredListing& listing) const {
-  return !listing.replaces.empty() && !is_done(store, listing);
+  return !listing.replaces.empty() && !is_done(store, listing) && !have_hit(store, id, listing);
 }
 
 OwnListing StoredRecord::as_own(storage::DiskStore& store, const StoredListing& listing) const {
@@ -294,8 +306,10 @@ OwnListing StoredRecord::as_own(storage::DiskStore& store, const StoredListing& 
           .has_thumbnail =
               listing.thumbnail ? listing.thumbnail != layout::tag_of("") : !read_thumbnail(store, listing).empty(),
           .replaces = dht::Batch::parse(listing.replaces).value_or(dht::Batch()),
+          .replaces_have_hit = have_hit(store, id, listing),
           .replaced_keys = listing.replaced_keys,
           .inherited = listing.inherited,
+          .inherited_withdrawal = listing.inherited_withdrawal,
           .origin = listing.origin,
           .published = listing.published,
           .withdrawal_stamp = listing.withdrawal_stamp,

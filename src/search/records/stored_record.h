@@ -27,6 +27,8 @@ struct StoredListing {
   bool ended_with_all = false;
   // The slot has a tombstone of its own, which `counts_as_replaced`.
   bool replaced = false;
+  // As the tombstone that ended it says.
+  Beneath beneath;
   bool live = false;
   // A listing that is not live may still have its text on the disk.
   bool has_text = false;
@@ -40,6 +42,7 @@ struct StoredListing {
   std::vector<uint64_t> replaced_keys;
   // The texts that it only took over from those.
   Label::Texts inherited;
+  bool inherited_withdrawal = false;
   // The version at which it was first published, before any amendment.
   dht::Version origin{};
   // The rest is as in NewListing.

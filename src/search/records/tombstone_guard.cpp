@@ -70,6 +70,31 @@ std::optional<Objection> object_to_reading(storage::DiskStore& store, const Stor
   return has_read_all ? std::nullopt : std::optional(std::move(objection));
 }
 
+std::optional<Objection> object_to_beneath(const StoredRecord& covered, const wire::Statement& tombstone,
+                                           dht::Version version) {
+  const Beneath said = parse_beneath(tombstone.beneath());
+  // A replacement has sealed what it read.
+  const bool is_removal = tombstone.claim() == 0;
+  for (const StoredListing& listing : covered.listings) {
+    if (listing.version > version) {
+      // That one would hide this removal from a publish with `unless_removed`.
+      if (is_removal && listing.beneath.last_ending) {
+        return Objection{.kind = Objection::Kind::edited_since, .stamp = listing.rank.stamp};
+      }
+      continue;
+    }
+    const bool is_withdrawn = listing.beneath.thumbnail_withdrawn ||
+                              layout::parse_label(listing.encoded_label).value_or(Label()).thumbnail_withdrawn;
+    const bool forgets_withdrawal = is_removal && tombstone.has_beneath() && is_withdrawn && !said.thumbnail_withdrawn;
+    const bool hides_ending =
+        said.last_ending && (listing.live || listing.beneath.last_ending.value_or(listing.rank) != said.last_ending);
+    if (forgets_withdrawal || hides_ending) {
+      return Objection{.kind = Objection::Kind::unread, .ends_withdrawn = is_withdrawn};
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::optional<Objection> object_to_tombstone(storage::DiskStore& store, const dht::Entry& entry,
@@ -91,7 +116,7 @@ std::optional<Objection> object_to_tombstone(storage::DiskStore& store, const dh
   if (!objection && tombstone.has_reading()) {
     objection = object_to_reading(store, covered, tombstone.reading(), entry.version);
   }
-  return objection;
+  return objection ? objection : object_to_beneath(covered, tombstone, entry.version);
 }
 
 }  // namespace mosaic::search

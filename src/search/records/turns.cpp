@@ -73,25 +73,26 @@ Task<> Turns::back_off(PublishJob* job, Time began) {
 }
 
 Task<bool> Turns::read_legacy(PublishJob* job, Namesakes namesakes) {
-  job->replaced = namesakes;
-  std::erase_if(job->replaced.versions, [&](const auto& namesake) {
-    return namesake.first == job->record.id || (job->only && !job->only->contains(namesake.first));
-  });
+  job->replaced = job->without_spared(namesakes);
   std::optional<Legacy> legacy =
-      co_await names_.read_legacy(job->edit.name, job->replaced, job->record.id, job->stored, job->limit.deadline);
+      co_await names_.read_legacy(job->edit.name, job->replaced, job->heir(), job->limit.deadline);
   if (!legacy) {
     co_return false;
   }
   job->legacy = std::move(*legacy);
+  job->knows_legacy = true;
   // It takes over from these, so it must end them, even if they were written after the intents were read.
   for (const auto& [image, read] : job->legacy.live) {
     dht::Version& last = job->replaced.versions.at(image);
     last = std::max(last, read);
   }
+  job->replaced.beneath = job->legacy.beneath;
   job->replaced_earlier = {};
   for (const auto& [image, tombstone] : job->legacy.replaced_at) {
     if (image != job->record.id && namesakes.versions.contains(image) && !job->replaced.versions.contains(image)) {
       job->replaced_earlier.versions.emplace(image, dht::Version{static_cast<uint64_t>(tombstone) - 1});
+      // Its successor has taken over any withdrawal.
+      job->replaced_earlier.beneath[image.key] = {.thumbnail_withdrawn = job->legacy.label.thumbnail_withdrawn};
     }
   }
   co_return true;
@@ -117,7 +118,8 @@ Task<bool> Turns::is_superseded(const PublishJob* job, dht::Version claim, Time 
       if (!winner->listing.done || winner->id == job->record.id) {
         co_return winner->listing.done;
       }
-      co_return !co_await may_correct_geometry(job);
+      co_return !co_await may_correct_geometry(job) &&
+          co_await names_.count_as_replaced(job->edit.name, job->record.id, claim, deadline);
     }
     co_await Sleep(clock, runtime_.random.jitter(kWinnerPollPause));
   }
@@ -143,7 +145,11 @@ Task<bool> Turns::may_correct_geometry(const PublishJob* job) {
     co_return !record;
   }
   const layout::Geometry stored{layout::Summary::of(*record), record->body.keypoints, record->body.insets};
-  co_return stored.detail() <= job->brought_detail&& stored.tag() != job->record.geometry().tag();
+  // Under another publisher's listing it can only be completed.
+  const bool others_list_it = std::ranges::any_of(
+      record->listings, [&](const Listing& listing) { return listing.publisher != writer_.publisher(); });
+  const bool may_win = others_list_it ? stored.detail() < job->brought_detail : stored.detail() <= job->brought_detail;
+  co_return may_win&& stored.tag() != job->record.geometry().tag();
 }
 
 }  // namespace mosaic::search

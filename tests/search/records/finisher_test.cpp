@@ -519,7 +519,11 @@ TEST_F(Tidying, DeletesPostingsBodyThumbnailAndText) {
 
   EXPECT_EQ(network.postings_stored(), 0);
   EXPECT_EQ(bytes_stored("bsv"), 0);
-  EXPECT_LT(bytes_stored("l"), 4 * 128) << "only the signed tombstone is left";
+  const StoredListing ended = network.stored_at(holders[0], id).listings.at(0);
+  const std::string tombstone = network.node(holders[0]).store().get(id.key, ended.entry_name(id))->value;
+  EXPECT_TRUE(parse_statement(tombstone)->removed());
+  EXPECT_EQ(tombstone.find("tttttttt"), std::string::npos);
+  EXPECT_EQ(bytes_stored("l"), 4 * tombstone.size()) << "only the signed tombstone is left";
   ASSERT_TRUE(network.publish(kOurs, image));
   EXPECT_EQ(network.fewest_copies(id), 4);
 }

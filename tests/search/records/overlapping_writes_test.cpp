@@ -524,5 +524,63 @@ TEST_F(OverlappingWrites, AReplacementEndsNothingForAListingThatWasNeverLive) {
   }
 }
 
+TEST_F(OverlappingWrites, TwoRemovalsCountAListingOnce) {
+  for_every_overlap([&](const Race& race) {
+    const Write removal = [this](size_t peer) {
+      return [](Task<Outcome<Removal>> write) -> Task<bool> {
+        const Outcome<Removal> outcome = co_await write;
+        co_return outcome && outcome->removed == 1;
+      }(at(peer).remove(id, std::nullopt, soon(peer)));
+    };
+    const Acknowledged counted = race(removal, removal);
+    EXPECT_NE(counted.first, counted.second);
+  });
+}
+
+TEST_F(OverlappingWrites, TwoReplacementsThatMayUndoNoRemovalBothAddTheirTexts) {
+  for_every_overlap([&](const Race& race) {
+    const vision::Features one = new_image();
+    const vision::Features other = new_image();
+    const Acknowledged both = race(replacing(one, {.name = name, .title = "new", .unless_removed = true}),
+                                   replacing(other, {.name = name, .url = "new", .unless_removed = true}));
+    EXPECT_TRUE(both.first && both.second);
+    EXPECT_EQ(labels_of({id, id_of(one), id_of(other)}), (std::vector{Label{name, "new", "new", "old"}}));
+  });
+}
+
+TEST_F(OverlappingWrites, RemovingAnEditedSuccessorLeavesTheVersionOfAnImageThatWasPublishedAnew) {
+  list_new_image();
+  const vision::Features rescan = new_image();
+  ASSERT_TRUE(network.replace(kNear, rescan, {.name = name}));
+  ASSERT_TRUE(network.publish(kNear, image, {.name = name}));
+  const Rank read = network.stored_at(network.holders_of(id)[0], id).listings.at(0).rank;
+  ASSERT_TRUE(world.run(at(kNear).amend(id_of(rescan), {.name = name, .title = "edited"}, soon(kNear))));
+  ASSERT_TRUE(network.remove(kNear, id_of(rescan)));
+  EXPECT_TRUE(world.run(at(kNear).supersede(id, name, read, soon(kNear))));
+}
+
+TEST_F(OverlappingWrites, ADistantRemovalGetsPastWritesThatNeverPause) {
+  size_t count = 0;
+  const auto next = [&] { return std::to_string(++count); };
+  const std::vector<std::pair<std::function<Write()>, Write>> cases = {
+      {[&] { return publishing(image, {.name = "new " + next()}); }, removing(std::nullopt)},
+      {[&] { return publishing(image, {.name = "new " + next(), .unless_removed = true}); }, removing(std::nullopt)},
+      {[&] { return publishing(image, {.name = name, .url = next()}); }, removing(std::nullopt)},
+      {[&] { return replacing(new_image(), {.name = name}); }, removing_by_name()}};
+  world.fabric().set_links([far = world.host(kFar).address()](Address from, Address /*to*/) {
+    return simulated::Link{.delay = from == far ? 200ms : 1ms};
+  });
+  for (const auto& [write, removal] : cases) {
+    list_new_image();
+    TaskScope writer;
+    writer.spawn([](std::function<Write()> make) -> Task<> {
+      while (co_await make()(kNear)) {
+      }
+    }(write));
+    world.run_for(1s);
+    EXPECT_TRUE(world.run(removal(kFar))) << "the name " << name;
+  }
+}
+
 }  // namespace
 }  // namespace mosaic::search

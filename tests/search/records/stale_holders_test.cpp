@@ -139,6 +139,36 @@ TEST_F(StaleHolder, CleansUpNothingAfterATombstoneThatOnlyItHas) {
   }
 }
 
+TEST_F(StaleHolder, TakesNoThumbnailFromARenewedListingByAWriteThatOnlyItHas) {
+  ASSERT_TRUE(network.publish(kOurs, image, {.name = "a"}));
+  world.run_for(RecordNetwork::kTidyTime);
+  uint32_t number = 2;
+  while (std::ranges::count(network.holders_of(id_of(made_up_image(number))), first) > 0) {
+    ++number;
+  }
+  const ImageId rescanned = id_of(made_up_image(number));
+  const dht::Version version = *world.run(network.node(kOurs).dht().take_version(id.key, network.in(10s, kOurs)));
+  {
+    std::optional<Outcome<Published>> replaced;
+    TaskScope scope;
+    scope.spawn(RecordNetwork::keep_result(
+        network.node(kOurs).publisher().replace(made_up_image(number), {.name = "a"}, network.in(10s, kOurs)),
+        &replaced));
+    const size_t holder = network.holders_of(rescanned).front();
+    ASSERT_TRUE(world.run_until([&] { return network.stored_at(holder, rescanned).has_live_listing(); }));
+  }
+  cut_off();
+  dht::Batch unsaved;
+  add_listing(unsaved, PublisherKey(RecordNetwork::kOurKey), NewRecord::of(image), version,
+              {.label = {.name = "a"}, .thumbnail = "another"});
+  ASSERT_TRUE(network.node(first).store().apply(unsaved));
+  ASSERT_TRUE(network.remove(kOurs, rescanned));
+  mend();
+  // As that holder passes it on.
+  ASSERT_TRUE(is_saved(world.run(network.node(kOurs).dht().write(unsaved, {.deadline = network.in(10s, kOurs)}))));
+  EXPECT_EQ(network.read(id, RecordQuery::Extra::thumbnail).thumbnail, image.thumbnail);
+}
+
 TEST_F(StaleHolder, RefusesNoWriteThatItHasStoredWhenThatComesAgain) {
   ASSERT_TRUE(network.publish(kOurs, image, {.name = "a", .title = "old"}));
   const std::set seen{network.stored_at(first, id).listings.at(0).rank};

@@ -48,6 +48,7 @@ void Holdings::put(Key key, Listing listing) {
   Entry& entry = edit(key);
   entry.live = std::move(listing);
   entry.ending = Ending::none;
+  entry.ended_withdrawn = false;
 }
 
 void Holdings::end(Key key, Ending ending) {

@@ -109,6 +109,8 @@ struct Entry {
   // None while it is live.
   Ending ending = Ending::none;
   std::optional<Note> note;
+  // Its tombstone says that its thumbnail had been withdrawn, which the note may not.
+  bool ended_withdrawn = false;
 
   bool is_live() const { return live.has_value(); }
   // It is from an earlier version, the page or another program.
@@ -132,6 +134,7 @@ class Holdings {
 
   void put(Key key, Listing listing);
   void end(Key key, Ending ending);
+  void mark_ended_withdrawn(Key key) { edit(key).ended_withdrawn = true; }
   void note(Key key, const Note& note);
 
  private:

@@ -435,8 +435,10 @@ class FileListing {
       return true;
     }
     // The file's own earlier scan is a later word on it than any listing that has ended.
-    return any(now_.lookalikes(file_, page), [&](const Entry& entry) {
-      return entry.live ? is_withdrawn(entry) : scans.empty() && entry.note && entry.note->is_withdrawn;
+    const Entries own_endings = those(now_.entries_of(page), [](const Entry& entry) { return entry.ended_withdrawn; });
+    return any(joined(now_.lookalikes(file_, page), own_endings), [&](const Entry& entry) {
+      const bool was_withdrawn = entry.ended_withdrawn || (entry.note && entry.note->is_withdrawn);
+      return entry.live ? is_withdrawn(entry) : scans.empty() && was_withdrawn;
     });
   }
 

@@ -195,6 +195,9 @@ void Survey::merge(ImageId image, const Json& record) {
     versions_[key] = item.at("version");
     names.insert(key.name);
     is_removal_the_last_word &= versions_[key] == removal;
+    if (item.value("thumbnail_withdrawn", false)) {
+      holdings_.mark_ended_withdrawn(key);
+    }
   }
   if (is_removal_the_last_word) {
     holdings_.end({kEveryName, image}, Ending::removed);

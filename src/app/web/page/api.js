@@ -77,18 +77,21 @@ async function learnClocks(signal) {
   return true;
 }
 
-async function writeWithin(milliseconds, method, path, options, repeats = MOST_RUNS) {
+const newTryId = () => crypto.getRandomValues(new BigUint64Array(1))[0].toString(16);
+
+async function writeWithin(milliseconds, method, path, options, repeats = MOST_RUNS, tryId = newTryId()) {
   const began = performance.now();
   const limit = began + milliseconds;
   const header = notAfter(limit);
   let isForOtherClocks = false;
   let mayHaveFailedOver = false;
-  const onClock = (run, msAtPeer) => {
+  const onClock = (run, msAtPeer, isRepeated) => {
     if (!header || !run) return;
     isForOtherClocks = !header.includes(run);
     // A balancer repeats an idempotent request at another peer if the first is silent. That one may yet get it.
     const wasHeldUp = performance.now() - began - msAtPeer >= QUICKEST_FAILOVER_MS;
-    mayHaveFailedOver = ["DELETE", "PUT"].includes(method) && wasHeldUp && (isForOtherClocks || header.includes(","));
+    const isSuspect = header.includes(",") ? ["DELETE", "PUT"].includes(method) : isForOtherClocks;
+    mayHaveFailedOver = isRepeated || (wasHeldUp && isSuspect);
   };
   const waitOutLimit = () => {
     unsettledUntil = Math.max(unsettledUntil, limit);
@@ -96,7 +99,8 @@ async function writeWithin(milliseconds, method, path, options, repeats = MOST_R
     return settled(options.signal);
   };
   try {
-    const sending = request(method, path, { ...options, onClock, headers: header ? { "Mosaic-Not-After": header } : {} });
+    const headers = header ? { "Mosaic-Not-After": header, "Mosaic-Try": tryId } : {};
+    const sending = request(method, path, { ...options, onClock, headers });
     const answer = await sending.finally(() => mayHaveFailedOver && waitOutLimit());
     // A proxy may answer with JSON of its own, and give an id to the request.
     if (answer?.saved !== true) throw unanswered("unreachable");
@@ -104,7 +108,7 @@ async function writeWithin(milliseconds, method, path, options, repeats = MOST_R
   } catch (error) {
     // A peer refuses, before it does anything, a write that has no limit by its own clock.
     if (error.code === "busy" && isForOtherClocks && repeats > 0 && (await learnClocks(options.signal))) {
-      return writeWithin(milliseconds, method, path, options, repeats - 1);
+      return writeWithin(milliseconds, method, path, options, repeats - 1, tryId);
     }
     if (header && error.mayBeUnderWay) await waitOutLimit();
     throw error;
@@ -131,7 +135,7 @@ export async function request(method, path, { query = {}, file, signal, secret =
   try {
     response = await fetch(`v1/${path}?${new URLSearchParams(query)}`, { method, headers, body: file, signal: ending.signal });
     const run = noteClock(response);
-    onClock?.(run, Number(response.headers.get("Mosaic-Took")));
+    onClock?.(run, Number(response.headers.get("Mosaic-Took")), response.headers.has("Mosaic-Repeated"));
     answer = await response.json();
   } catch {
     if (ending.signal.aborted) throw unanswered(signal?.aborted ? "stopped" : "timeout");
