@@ -9,6 +9,8 @@
 #include "dht/consensus/lineage.h"
 #include "search/hex.h"
 #include "search/records/holder_call.h"
+#include "search/records/record_entries.h"
+#include "search/records/stored_record.h"
 
 namespace mosaic::search {
 
@@ -21,6 +23,7 @@ constexpr Duration kTimeInQueue = 2s;
 // A page waits this long at most for congestion to end, so that a backup gets on even under constant load.
 constexpr Duration kLongestYield = 2s;
 constexpr Duration kYieldStep = 100ms;
+constexpr Duration kTimeToSave = 1500ms;
 constexpr uint8_t kDepthOfAPart = std::countr_zero(BackupQuery::kParts);
 // Each may bring a record.
 constexpr size_t kItemsPerPageOfAShard = 8;
@@ -160,7 +163,7 @@ Task<wire::ExportReply> BackupReader::serve(Request request) {
   const std::optional<ExportPage> page =
       is_confirmed && is_whole() ? std::optional(export_asked(request)) : std::nullopt;
   // Reading may have revealed damage.
-  if (!page || !is_whole()) {
+  if (!page || !co_await save_unsettled(key, &*page) || !is_whole()) {
     reply.set_route(dht_.directory().describe_route(key));
     co_return reply;
   }
@@ -174,6 +177,29 @@ Task<wire::ExportReply> BackupReader::serve(Request request) {
     reply.set_next_name(page->next->name);
   }
   co_return reply;
+}
+
+// This holder may alone have a write. If the two were lost, a restore could give it effect over later ones.
+Task<bool> BackupReader::save_unsettled(dht::Key key, const ExportPage* page) {
+  std::set<ImageId> unsettled;
+  for (const CopiedItem& item : page->items) {
+    const dht::Entry first = *item.entries.begin();
+    const auto name = first.name.starts_with(layout::kListingKind) ? layout::parse_name(first) : std::nullopt;
+    if (name && !is_settled(store_, name->id)) {
+      unsettled.insert(name->id);
+    }
+  }
+  dht::Batch entries;
+  for (const ImageId id : unsettled) {
+    entries.add(RecordEntries::read(store_, id).current);
+  }
+  if (entries.empty() || dht_.holder_count(key) < dht::kMinCopies) {
+    co_return true;
+  }
+  const dht::WriteResult result =
+      co_await dht_.write(std::move(entries), {.deadline = runtime_.clock.now() + kTimeToSave, .background = true});
+  // A range that takes no writes is the one that most needs its backup.
+  co_return result.status == dht::WriteResult::Status::saved || co_await dht_.confirm(key);
 }
 
 ExportPage BackupReader::export_asked(const Request& request) {

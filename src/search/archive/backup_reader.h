@@ -51,6 +51,8 @@ class BackupReader {
   Task<std::optional<ExportPage>> fetch(Request::Scope scope, ExportCursor from, dht::Key last, Time deadline);
   Task<std::optional<ExportPage>> read_own(layout::Tag publisher, ExportCursor from, dht::Key last, Time deadline);
   Task<wire::ExportReply> serve(Request request);
+  // False if the page must not be given.
+  Task<bool> save_unsettled(dht::Key key, const ExportPage* page);
   ExportPage export_asked(const Request& request);
 
   Runtime& runtime_;

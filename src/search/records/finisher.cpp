@@ -8,6 +8,7 @@
 #include "search/records/names.h"
 #include "search/records/new_record.h"
 #include "search/records/publisher.h"
+#include "search/records/record_entries.h"
 #include "search/records/statement.h"
 #include "search/records/tombstone_receipt.h"
 #include "search/records/write_failures.h"
@@ -310,25 +311,7 @@ Task<bool> Finisher::send_to_first_holder(ImageId id) {
   if (!grace_if_untidy(store_, id)) {
     co_return true;
   }
-  const dht::Version fence = StoredRecord::read_for(store_, id, {}).fence;
-  dht::Batch batch;
-  dht::Batch dead_text;
-  if (fence != dht::Version::none) {
-    batch.add({id.key, layout::part_name(layout::kFenceKind, id), fence, {}});
-  }
-  for (const char kind : {layout::kSummaryKind, layout::kFilingKind, layout::kBodyKind, layout::kSharedThumbnailKind,
-                          layout::kListingKind, layout::kThumbnailKind}) {
-    store_.scan_prefix(id.key, layout::part_name(kind, id), [&](const dht::Entry& entry) {
-      // The guard would refuse the whole record for a listing that is empty or below the fence.
-      const bool is_listing = kind == layout::kListingKind;
-      if (!entry.value.empty() && (entry.version > fence || (is_listing && is_tombstone(entry)))) {
-        batch.add(entry);
-      } else if (is_listing && !entry.value.empty()) {
-        dead_text.add({id.key, entry.name, fence, {}});
-      }
-      return true;
-    });
-  }
+  auto [batch, dead_text] = RecordEntries::read(store_, id);
   // Every repair brings another sweep, but a first holder needs to be told only once.
   const std::vector<dht::PeerInfo> holders = dht_.directory().route(id.key).value_or(dht::Route{}).holders;
   const std::pair sending(holders.empty() ? dht::Incarnation::unknown : holders.front().incarnation,

@@ -134,5 +134,41 @@ TEST(CarriedTombstone, LiesNowhereThatTheOvertakingPublishHasYetToReach) {
   EXPECT_EQ(network.texts(1), BackedUpNetwork::Texts{"a=again"});
 }
 
+TEST(WriteAtOneHolder, IsInNoBackupIfItIsLostWithThatHolder) {
+  BackedUpNetwork network;
+  simulated::World& world = network.world;
+  network.add(1, {.name = "a"});
+  world.run_for(RecordNetwork::kTidyTime);
+  const ImageId id = id_of(picture(1));
+  const std::vector<size_t> holders = network.holders_of(id);
+  const size_t first = holders.front();
+  const auto address = [&](size_t peer) { return world.host(peer).address(); };
+  // Its votes pass, and its writes do not.
+  world.fabric().set_filter([&](Address from, Address to, std::string_view datagram) {
+    return from != address(first) || std::ranges::count(holders, to, address) == 0 || datagram.size() < 600;
+  });
+  world.host(kDistant).clock().set_calendar_error(1h);
+  ASSERT_FALSE(network.publish(kDistant, picture(1), {.name = "a", .title = "busy"}, 100ms));
+  world.host(kDistant).clock().set_calendar_error({});
+  ASSERT_GT(network.stored_at(first, id).listings.at(0).version,
+            network.stored_at(holders[1], id).listings.at(0).version);
+
+  // Each asks any holder.
+  std::array<std::optional<Outcome<BackupPage>>, 24> pages;
+  TaskScope reading;
+  for (auto& page : pages) {
+    reading.spawn(RecordNetwork::keep_result(
+        network.node(kDistant).backups().read(BackupQuery::from({.key = id.key}), network.soon()), &page));
+  }
+  world.run_for(100ms);
+  network.crash(first);
+  world.run_for(15s);
+  network.edit(1, {.name = "a", .title = "acknowledged"});
+  for (const auto& page : pages) {
+    network.restore(page.value() ? (*page)->items : Backup());
+  }
+  EXPECT_EQ(network.texts(1), BackedUpNetwork::Texts{"a=acknowledged"});
+}
+
 }  // namespace
 }  // namespace mosaic::search
