@@ -62,4 +62,4 @@ It costs a read for each live entry, and a write if that comes before its record
 
 The last had a plain cause that we had missed: folders are copied while all peers are stopped, and every such restart begins a new lineage. So no two copies of one network ever shared one.
 
-The `busy` write stays, as a limit. A copied folder cannot know whether its last write reached anyone else, and leaving out such writes would lose acknowledged ones. With right calendars it can only pass a write that overlapped it.
+We later ended [the cut between frames](bugs/copied-log-is-cut-between-frames.md), and [the `busy` write in a backup](bugs/backup-revives-a-busy-write.md). In folders that write stays, as a limit. A copied folder cannot know whether its last write reached anyone else, and leaving out such writes would lose acknowledged ones. With right calendars it can only pass a write that overlapped it.

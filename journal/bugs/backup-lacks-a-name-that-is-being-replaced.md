@@ -19,4 +19,4 @@ Two options were dropped unmeasured. A second pass over all catalogues has the s
 
 **Test.** `IntoANewNetwork.ComesWhatWasReplacedOrRenamedDuringTheBackup`, and `test_a_backup_has_every_name_that_is_replaced_while_it_runs` in `tests/system/test_backups.py`.
 
-**What remains.** The same report had a copied folder whose log is cut exactly between two frames, and which restores short without a word. Its log has the same frames as that of a copy made a moment earlier, so we made no attempt.
+The same report had [a copied folder whose log is cut](copied-log-is-cut-between-frames.md).

@@ -21,6 +21,8 @@ class AppendFile {
   [[nodiscard]] virtual bool append(std::string_view bytes) = 0;
   // For the peer's thread. Only a later `append` or `sync` tells of a failure. After a sync, it may add zeros ahead.
   virtual void append_soon(std::string bytes) = 0;
+  // From now on `append_soon` always leaves a zero ahead on a real disk, so that a copy which is cut short shows.
+  virtual void keep_a_zero_ahead() {}
   // True once the file's name and all bytes appended before the call are durable.
   virtual Future<bool> sync() = 0;
   // Counts all that it was given, written or not.

@@ -45,9 +45,14 @@ void append_frame(std::string& out, Frame frame, FileNumber number, uint64_t off
 LogContents read_frames(const StoredFile& log) {
   LogContents contents;
   uint64_t last_good_end = 0;
+  bool must_end_in_zero = false;
   for (uint64_t offset = 0; offset < log.body.size();) {
     if (const std::optional<Frame> frame = frame_at(log, offset)) {
-      contents.frames.push_back(*frame);
+      if (frame->kind == FrameKind::ends_in_zero) {
+        must_end_in_zero = true;
+      } else {
+        contents.frames.push_back(*frame);
+      }
       contents.damaged_bytes += offset - last_good_end;
       offset += sizeof(FrameHeader) + frame->payload.size();
       last_good_end = offset;
@@ -55,7 +60,8 @@ LogContents read_frames(const StoredFile& log) {
       ++offset;
     }
   }
-  contents.ends_within_frame = log.body.find_first_not_of('\0', last_good_end) != std::string_view::npos;
+  contents.is_cut_off = (must_end_in_zero && last_good_end == log.body.size()) ||
+                        log.body.find_first_not_of('\0', last_good_end) != std::string_view::npos;
   return contents;
 }
 

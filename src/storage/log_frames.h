@@ -10,7 +10,8 @@
 
 namespace mosaic::storage {
 
-enum class FrameKind : uint8_t { entries = 1, drop, note, all_notes, manifest };
+// Version 0.5.0 takes an `ends_in_zero` frame for one without entries.
+enum class FrameKind : uint8_t { entries = 1, drop, note, all_notes, manifest, ends_in_zero };
 
 struct Frame {
   FrameKind kind{};
@@ -25,7 +26,7 @@ struct LogContents {
   // Unreadable bytes with good frames after them. Those at the very end are a torn write, which is no fault.
   uint64_t damaged_bytes = 0;
   // A power cut can leave it so, and so can a copy that was cut short.
-  bool ends_within_frame = false;
+  bool is_cut_off = false;
 };
 
 LogContents read_frames(const StoredFile& log);

@@ -83,7 +83,7 @@ Recovery recover(StoreFiles& files, Contents& contents) {
   recovery.first_log = manifest.first_log;
   recovery.unreadable_parts = contents.load(manifest);
   for (const LogFile& log : logs) {
-    recovery.has_torn_log |= log.contents.ends_within_frame && log.file->number >= manifest.first_log;
+    recovery.has_torn_log |= log.contents.is_cut_off && log.file->number >= manifest.first_log;
     for (const Frame frame : log.contents.frames) {
       if (frame.kind == FrameKind::note || frame.kind == FrameKind::all_notes) {
         replay_notes(frame, contents);

@@ -12,6 +12,8 @@ void WriteLog::start_file(FileNumber number) {
   number_ = number;
   written_bytes_ = 0;
   file_ = files_.create(number, FileKind::log, 0);
+  file_->keep_a_zero_ahead();
+  append({.kind = FrameKind::ends_in_zero});
 }
 
 void WriteLog::abandon() {

@@ -5,6 +5,7 @@ import itertools
 import json
 import re
 import shutil
+import struct
 import threading
 import time
 from collections import Counter
@@ -357,6 +358,25 @@ def test_a_copied_folder_whose_log_is_cut_short_is_named(site):
     new, *_ = site.found(3)
     done = new.run("restore", "cut")
     assert done.returncode == 1 and "cut is cut off" in done.stderr
+    new.must("restore", old.data)
+    assert new.sure_tally(saved, near_copy) == {"found": 20}
+
+
+def test_a_copied_folder_whose_log_is_cut_between_two_frames_is_named(site):
+    old, *_ = site.found(3)
+    saved = old.save_numbered(range(20))
+    kill(site.peers)
+    shutil.copytree(old.data, "cut")
+    log = max(Path("cut").glob("store-*.log"))
+    whole, ends, header = log.read_bytes(), [16], struct.Struct("<4xBI8x")
+    while whole[ends[-1] :].strip(b"\0"):
+        _, payload_bytes = header.unpack_from(whole, ends[-1])
+        ends.append(ends[-1] + header.size + payload_bytes)
+    new, *_ = site.found(3)
+    for end in (ends[5], ends[len(ends) // 2], ends[-2]):
+        log.write_bytes(whole[:end])
+        done = new.run("restore", "cut")
+        assert done.returncode == 1 and "cut is" in done.stderr
     new.must("restore", old.data)
     assert new.sure_tally(saved, near_copy) == {"found": 20}
 

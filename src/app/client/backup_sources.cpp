@@ -130,7 +130,7 @@ class CopiedFolder final : public BackupSource {
                  : std::nullopt;
     }
     return fmt::format("{}, or was copied while its peer ran; the folders of other peers may have what it lacks",
-                       totals.damage_found > 0 ? "is damaged" : "is cut off within a write");
+                       totals.damage_found > 0 ? "is damaged" : "is cut off");
   }
 
  private:

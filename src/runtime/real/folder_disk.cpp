@@ -173,12 +173,14 @@ class FolderDisk::Appender final : public AppendFile {
   void append_soon(std::string bytes) override {
     size_ += bytes.size();
     const size_t held = bytes.capacity();
-    disk_.change_soon(shared_->name, held, [shared = shared_, bytes = std::move(bytes)] {
+    disk_.change_soon(shared_->name, held, [shared = shared_, bytes = std::move(bytes), least = least_padding_] {
       if (shared->write(bytes)) {
-        shared->pad_for(bytes.size());
+        shared->pad_for(bytes.size(), least);
       }
     });
   }
+
+  void keep_a_zero_ahead() override { least_padding_ = 1; }
 
   Future<bool> sync() override {
     disk_.needs_helper_ = false;
@@ -214,9 +216,10 @@ class FolderDisk::Appender final : public AppendFile {
     }
 
     // Writes zeros ahead, since a sync costs a third less if the file has not grown. A failure costs only that gain.
-    void pad_for(size_t append_bytes) {
-      const size_t padding = std::min<uint64_t>(written, kMostPaddingBytes);
-      if (name_durable && written >= padded_to && padding >= kLeastAppendsInPadding * append_bytes) {
+    void pad_for(size_t append_bytes, size_t least) {
+      const size_t most = std::min<uint64_t>(written, kMostPaddingBytes);
+      const size_t padding = name_durable && most >= kLeastAppendsInPadding * append_bytes ? most : least;
+      if (written >= padded_to && padding > 0) {
         std::ignore = pwrite(file->handle(), std::string(padding, '\0').data(), padding, static_cast<off_t>(written));
         padded_to = written + padding;
       }
@@ -255,6 +258,7 @@ class FolderDisk::Appender final : public AppendFile {
   FolderDisk& disk_;
   std::shared_ptr<Shared> shared_;
   uint64_t size_ = 0;
+  size_t least_padding_ = 0;
 };
 
 FolderDisk::FolderDisk(EventLoop& loop, Log& log, std::filesystem::path folder)
