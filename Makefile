@@ -101,8 +101,9 @@ deb: programs
 DEPENDENCIES = dpkg-deb --field $(CURDIR)/build/mosaic_*.deb Depends
 
 deb-arm64: deb
-	@scripts/install-packages llvm-19
+	@scripts/install-packages llvm-19 meson patchelf
 	scripts/make-sysroot arm64 build-arm64/root libstdc++-12-dev $(LIBRARIES)
+	JOBS=$(JOBS) scripts/make-arm-decoders build-arm64/decoders
 	@cmake --preset arm64 >/dev/null
 	ninja -C build-arm64 -j $(JOBS) programs
 	cd build-arm64 && rm -f mosaic_*.deb && \

@@ -1,6 +1,6 @@
 # Ids on Arm
 
-Some or all of the code behind this entry was [left out](left-out-after-0.5.0.md).
+The reduction of WebP and the refusals below were [left out](left-out-after-0.5.0.md). [Our own builds](#our-own-builds) have taken their place.
 
 **The problem.** An image's id is a hash of its descriptors, so one grey level in one pixel can change it. The package for arm64 must give a file the id that amd64 gives it.
 
@@ -59,6 +59,21 @@ Ids hide most differences, and emulated SIFT is slow. So we hashed the working p
   We did not refuse a whole format for that. The cure is to state the identity matrix in a copy of the file, so that libheif passes the planes through, and to convert them as `plain_heic.cpp` does.
 - **A lossy JPEG XL has no single id even on amd64.** Of four files, three had another id on an emulated Nehalem, which cannot fuse, than on our EPYC. One had on an emulated Haswell.
   qemu's reciprocal is not that of a real Intel processor, and none was tried. Any cure changes published ids, so it needs a new features version.
+
+## Our own builds
+
+We had written that neither library can be told to round as on amd64. The compiler can: `scripts/make-arm-decoders` builds Debian's sources without fused operations, and libwebp and libjxl without NEON.
+
+| option | |
+| --- | --- |
+| decode WebP at full size everywhere | Changes the id of every large WebP on amd64, and helps no other format |
+| refuse those formats on Arm | Takes away what works on a network of Arm alone |
+| **private builds in the package for Arm** | No id changes on amd64, and no code of theirs is ours. Debian's security updates reach them only with a new package, but they run confined |
+
+Of 132 files in 17 forms, in qemu's user mode, 61 had the id of amd64 with Debian's builds, and 129 with our four decoders. The last three were TIFFs in JPEG 2000, whose colours libvips converts, so libvips is built too, and Little CMS with it.
+`mosaic-extract-former` is the same program with Debian's builds. It gives the former ids.
+
+Two traps: OpenJPEG's release build has `-ffast-math`. And Meson gave libvips a search path of its own, which made it load Debian's libwebp again.
 
 ## The build
 

@@ -24,6 +24,8 @@ FORMS = {
     "plain.png": "",
     "plain.gif": "",
     "lossy.webp": "",
+    "lossless.webp": "[lossless,effort=0]",
+    "jp2k.tif": "[compression=jp2k,tile]",
     "jpeg.tif": "[compression=jpeg]",
     "plain.heic": "",
     "plain.avif": "[effort=0]",
@@ -33,8 +35,6 @@ FORMS = {
     "cmyk.jpg": "",
     "p3.jpg": "",
 }
-# Debian's decoders of these round otherwise on Arm. They must still be read. journal/ids-on-arm.md
-UNLIKE = ("lossy.webp", "lossy.jp2", "lossy.jxl")
 PROFILES = ("cmyk", "p3")
 CORES = min(len(os.sched_getaffinity(0)), 8)
 
@@ -111,8 +111,7 @@ def main() -> int:
     answers = re.findall(r"^answer (\{.*)", printed, flags=re.M)
     found = [result["id"] for answer in answers for result in json.loads(answer).get("results", [])]
     print(f"A network of three found {found} on Arm, and {expected['id']} here.")
-    agree = all(name in there and (there[name] == here[name] or name.endswith(UNLIKE)) for name in here)
-    return 0 if agree and found == [expected["id"]] else 1
+    return 0 if there == here and found == [expected["id"]] else 1
 
 
 if __name__ == "__main__":

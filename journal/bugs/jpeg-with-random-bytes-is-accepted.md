@@ -20,9 +20,19 @@ These many were accepted, of 57 copies of 19 photographs that each had 512 rando
 
 All 57 sound copies with junk before their end marker were still read. The 6,500 sound photographs of the first trial were not tried again.
 
-**Why not all.** JPEG has no checksum, and what is still accepted is a valid file of another picture. A bound on the size of coefficients
-might catch more. We did not try it, since some encoders overshoot on purpose and we had too few sound files to set it by.
+**A bound on the coefficients** came later. We gave 139 other photographs 512 such bytes, and tried three bounds on the copies that were still accepted. Each allows a whole step of rounding, and 32 levels of overshoot.
+
+| accepted of 139 | before | a block's mean, as now | its energy | each of its pixels |
+| --- | --- | --- | --- | --- |
+| baseline | 19 | 1 | 0 | 0 |
+| optimised tables | 12 | 1 | 1 | 0 |
+| progressive | 8 | 8 | 8 | 8 |
+
+We had expected the mean to catch few. But each is coded as a difference, so an error stays, and somewhere the rest of the picture passes black or white. It costs one comparison a block, which we could not measure. The others need all 64 values.
+No block of about 1,100 sound files had a mean beyond black or white at all. They were wallpapers, `EliSchwartz/imagenet-sample-images`, and the cameras' own in `ianare/exif-samples`.
+
+**Why not all.** JPEG has no checksum. The progressive files that pass hold only blocks that a real picture could have, so no bound can refuse them.
 
 **Cost.** Roughly 20 to 30 ms of CPU for a JPEG of 2 MB, on a busy machine.
 
-**Test.** `Viewer.MostJpegsWithRandomBytesInsideAreRefused`: 48 of 60 now, and 19 without the pass.
+**Test.** `Viewer.MostJpegsWithRandomBytesInsideAreRefused` demands 57 of 60. It got 48 without the bound, and 19 without the pass.

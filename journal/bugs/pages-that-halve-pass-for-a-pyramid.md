@@ -1,13 +1,22 @@
 # Different pages that halve in size pass for a pyramid
 
-**Open.**
-
 **Found by** a tester, a model, on real peers.
 
 **How it showed.** The later pages of such a TIFF were not published, and nothing said so.
 
 **Cause.** [An unmarked pyramid](../pictures-passed-over.md#a-pyramid-whose-levels-are-not-marked) is known by its sizes alone.
 
-**Not yet tried.** Compare the pixels of the directories whose sizes fit.
+**Fix.** In [version 5](../features-version-5.md), a directory of the right size is a level only if it shows the one before. Both are cut into cells of 8 pixels, and the steps between neighbouring cells must correlate by over 0.7.
+We took steps and not brightness, since any two landscapes share a bright top.
 
-**Test.** `test_different_pages_that_halve_in_size_are_all_published` is expected to fail.
+| four directories that halve | judged rightly |
+| --- | --- |
+| pyramids of 40 photographs and 4 pages of text, by Lanczos and by dropping pixels | 88 of 88 |
+| different photographs, and different pages of text in one layout | 42 of 42 |
+| pyramids of 1 bit, of text and dithered photographs | 11 of 16, and all with the cells of 24 pixels that they now get |
+
+**What is still believed.** Two levels in a row vouch for the smaller ones, in which fine lines alias. A file's first two pyramids vouch for the rest, or else reading each page of a book would decode all of it.
+
+**Cost.** An unmarked pyramid of 11 megapixels takes 0.30 s of CPU in place of 0.22. Each later page of such a book pays for two pyramids.
+
+**Tests.** `test_different_pages_that_halve_in_size_are_all_published`, which was an expected failure, and `Viewer.OnlyWhatShowsThePageAgainIsALevel`.

@@ -43,7 +43,9 @@ constexpr auto kFormats = std::to_array<std::pair<Signature, Reader>>({
     {{0, "\xFF\x0A"}, read_jpeg_xl},
     {{4, "ftyphe"}, read_heif},
     {{4, "ftypavi"}, read_heif},
-    {{4, "ftypmif1"}, read_heif},
+    {{4, "ftypmif"}, read_heif},
+    {{4, "ftypmiaf"}, read_heif},
+    {{4, "ftypMiH"}, read_heif},
     {{4, "ftypmsf1"}, read_heif},
 });
 
@@ -91,6 +93,9 @@ Picture decode_as_version_1(std::string_view file) {
 }
 
 Picture decode(std::string_view file, Wish wish) {
+  if (wish.instruction_sets_left_out > 0 && reader_of(file) != read_jpeg_xl) {
+    throw Refused::no_other_processor();
+  }
   vips_error_clear();
   try {
     return wish.version == 1 ? decode_as_version_1(file) : reader_of(file)(file, wish);

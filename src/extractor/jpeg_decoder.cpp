@@ -11,6 +11,9 @@ Picture decode(std::string_view file, Wish wish) {
   if (!file.starts_with(vision::kJpegSignature) || wish.version == 1) {
     pass();
   }
+  if (wish.instruction_sets_left_out > 0) {
+    throw Refused::no_other_processor();
+  }
   return read_jpeg_with([](const cv::Mat&, const JpegHeader&, Wish) -> Picture { pass(); }, file, wish);
 }
 

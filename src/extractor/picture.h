@@ -20,6 +20,8 @@ struct Wish {
   double pixels = kWorkingPixels;
   // An earlier features version is read with its mistakes, since the ids of listings follow from them.
   uint32_t version = vision::kFeaturesVersion;
+  // As in vision::Reading.
+  uint32_t instruction_sets_left_out = 0;
   // Somebody waits for this one picture, so a shorter wait is worth more CPU time.
   bool is_urgent = false;
 };
@@ -27,8 +29,6 @@ struct Wish {
 struct Picture {
   // 8 bits with alpha, enlarged or reduced to the size at which features are found.
   cv::Mat rgba;
-  // Empty, or for each of those pixels an alpha that the features ignore, since ids would change. Thumbnails obey it.
-  cv::Mat ignored_alpha;
   // The ICC profile of the colours. Empty means sRGB.
   std::string profile;
   // Of the upright original, in square pixels.
@@ -37,6 +37,8 @@ struct Picture {
   // Of the whole file. An animation's frames count as pages.
   uint32_t pages = 1;
   bool animated = false;
+  // As in vision::Paging.
+  bool is_revised = false;
 };
 
 // A page's full size, before it is turned upright.

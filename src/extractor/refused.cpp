@@ -35,10 +35,18 @@ Refused Refused::out_of_threads() {
   return {Kind::busy, "this machine is at its limit on tasks, so the picture could not be read; try again"};
 }
 
+Refused Refused::no_other_processor() { return {Kind::unreadable, "no further processor reads this file otherwise"}; }
+
 Refused Refused::from_library(std::string_view words) {
   const auto mention = [&](std::initializer_list<std::string_view> phrases) {
     return std::ranges::any_of(phrases, [&](std::string_view phrase) { return words.find(phrase) != words.npos; });
   };
+  // libheif calls these errors of memory.
+  if (mention({"Security limit"})) {
+    return {Kind::too_large,
+            "the picture has longer sides or more parts than its format's decoder allows; use a smaller copy, or save "
+            "it as a TIFF"};
+  }
   if (mention({"memory", "allocat"})) {
     return out_of_memory();
   }

@@ -22,6 +22,8 @@ class Refused : public std::runtime_error {
   static Refused rare(std::string_view kind);
   static Refused out_of_memory();
   static Refused out_of_threads();
+  // See vision::Reading::instruction_sets_left_out.
+  static Refused no_other_processor();
   // Libraries tell their failures apart only by their words, which would mean nothing to a visitor.
   static Refused from_library(std::string_view words);
 

@@ -65,10 +65,6 @@ std::string to_jpeg(cv::Mat rgba) {
 
 std::string make_thumbnail(const Picture& picture) {
   cv::Mat rgba = picture.rgba;
-  if (!picture.ignored_alpha.empty()) {
-    rgba = rgba.clone();
-    cv::insertChannel(picture.ignored_alpha, rgba, 3);
-  }
   if (const ColourProfile profile(picture.profile); profile.change_of(rgba).colour > kVisibleColourChange) {
     // Reduced first, so that there is an eighth as much to convert.
     rgba = profile.to_srgb(resized(Rows::of(rgba, /*has_alpha=*/true), kThumbnailSide));

@@ -17,7 +17,7 @@ inline constexpr size_t kMaxPictureBytes = size_t{256} << 20;
 
 // Raise this whenever the features of some file change, since its image id changes with them. The extractor must still
 // read files as every earlier version did, so that the commands can find the listings made then.
-inline constexpr uint32_t kFeaturesVersion = 4;
+inline constexpr uint32_t kFeaturesVersion = 5;
 
 inline constexpr std::string_view kJpegSignature = "\xFF\xD8";
 
@@ -32,7 +32,10 @@ struct Reading {
   // Counted from 1. Zero means the first page or frame that shows something.
   uint32_t page = 0;
   // Version 1 knows only the first page.
-  uint32_t version = kFeaturesVersion;
+  uint16_t version = kFeaturesVersion;
+  // Up to version 4, some files' features depended on the processor. This reads as one that lacks so many of this one's
+  // sets of instructions. It is refused if the file's format is read alike by all, or if there are not so many.
+  uint16_t instruction_sets_left_out = 0;
   Purpose purpose = Purpose::identity;
   // For searches only. REQUIRES: it lies within the picture.
   Region region = Region::whole();
@@ -55,7 +58,8 @@ struct Refusal {
 using Extraction = std::variant<Features, Refusal>;
 
 // What `mosaic` sends to `mosaic-extract --serve`, with the two files attached. The reply is zero once the answer is
-// written, or else the wait status of the process that read the picture.
+// written, or else the wait status of the process that read the picture. A peer may outlive its package and start a
+// newer extractor, so the layouts of this and the answer must last.
 struct ExtractionRequest {
   Reading reading;
   std::chrono::milliseconds cpu_time{};

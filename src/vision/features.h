@@ -52,6 +52,8 @@ struct Paging {
   uint32_t page = 1;
   uint32_t pages = 1;
   bool is_animation = false;
+  // Version 4 of the features may have given this page another id, or the file fewer pages.
+  bool is_revised = false;
 };
 
 struct View;

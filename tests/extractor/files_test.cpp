@@ -1,5 +1,8 @@
 // Files as people have them, through the real extractor process.
 #include <gtest/gtest.h>
+#include <hwy/targets.h>
+
+#include <set>
 
 #include "runtime/bytes.h"
 #include "runtime/hash.h"
@@ -43,6 +46,28 @@ TEST_F(Files, DescriptorsArePinned) {
   EXPECT_EQ(digest(original_), 12786194101050466892U);
   EXPECT_EQ(digest(features(discs(2, 1500, 2000), ".jpg")), 13582324734186327238U);
   EXPECT_EQ(digest(features(discs(3, 200, 120), ".jpg")), 11849981748092552960U);
+}
+
+TEST_F(Files, ALossyJpegXlHasTheFeaturesOfAProcessorWithoutVectors) {
+  const std::string file = saved_as(painting_, ".jxl[effort=4,distance=3]");
+  // This process plays the other processor.
+  const auto decoded_with = [&](int64_t instruction_sets) {
+    hwy::DisableTargets(~(instruction_sets | HWY_SCALAR | HWY_EMU128));
+    const VImage decoded = VImage::new_from_buffer(file, "").copy_memory();
+    hwy::DisableTargets(0);
+    return features(decoded, ".jxl[lossless,effort=3]").descriptors;
+  };
+  EXPECT_TRUE(features_in(extractor_.extract(file)).descriptors == decoded_with(0));
+
+  std::set<std::vector<vision::Descriptor>> former;
+  for (vision::Reading reading{.version = 4};
+       std::holds_alternative<vision::Features>(extractor_.extract(file, reading));
+       ++reading.instruction_sets_left_out) {
+    former.insert(features_in(extractor_.extract(file, reading)).descriptors);
+  }
+  for (int64_t sets = hwy::SupportedTargets() & ~(HWY_SCALAR | HWY_EMU128); sets != 0; sets &= sets - 1) {
+    EXPECT_TRUE(former.contains(decoded_with(sets))) << hwy::TargetName(sets & -sets);
+  }
 }
 
 TEST_F(Files, EveryFormatIsRead) {

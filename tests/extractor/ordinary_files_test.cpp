@@ -156,23 +156,50 @@ TEST_F(OrdinaryFiles, APhotoshopDocumentIsReadByItsMergedPicture) {
 TEST_F(OrdinaryFiles, APhotoshopThumbnailLacksWhatWasErased) {
   const VImage alpha = VImage::xyz(painting_.width(), painting_.height())[0] < painting_.width() / 2.0;
   for (Psd psd : {Psd{}, Psd{.version = 2}, Psd{.bits = 16}, Psd{.version = 2, .bits = 16}}) {
-    const auto features_of = [&](bool has_alpha) {
+    const auto features_of = [&](bool has_alpha, vision::Reading reading = {}) {
       psd.has_alpha = has_alpha;
-      return features_in(app::Extractor().extract(psd.file_of(painting_.bandjoin(alpha))));
+      return features_in(app::Extractor().extract(psd.file_of(painting_.bandjoin(alpha)), reading));
     };
     const auto darkest_erased = [](const vision::Features& features) {
       return VImage::new_from_buffer(features.thumbnail, "").crop(100, 0, 60, 100).min();
     };
     EXPECT_GT(darkest_erased(features_of(true)), 250);
     EXPECT_LT(darkest_erased(features_of(false)), 128);
-    EXPECT_EQ(features_of(true).descriptors, features_of(false).descriptors);
+    EXPECT_TRUE(features_of(true, {.version = 4}).descriptors == features_of(false).descriptors);
+    EXPECT_LT(std::ranges::max(features_of(true).keypoints, {}, &vision::Keypoint::x).x, 40'000);
   }
 }
 
-TEST_F(OrdinaryFiles, InkOnAClearPhotoshopGroundIsRefusedForItsTransparency) {
+TEST_F(OrdinaryFiles, InkOnAClearPhotoshopGroundIsRead) {
   const VImage ink = painting_.new_from_image({0, 0, 0}).bandjoin(painting_[0]);
-  expect_refusal(app::Extractor().extract(Psd{.has_alpha = true}.file_of(ink)), vision::Refusal::Kind::no_features,
-                 "transparency");
+  const vision::Features found = features_in(extractor_.extract(Psd{.has_alpha = true}.file_of(ink)));
+  EXPECT_GT(compare_features(found, features_in(extractor_.extract(saved_as(ink, ".png")))).inliers, 250);
+  EXPECT_TRUE(found.paging.is_revised);
+}
+
+TEST_F(OrdinaryFiles, APhotoshopDocumentThatLiesOnWhiteKeepsItsId) {
+  const VImage alpha = VImage::xyz(painting_.width(), painting_.height())[0] < painting_.width() / 2.0;
+  const VImage on_white = alpha.ifthenelse(painting_, 255);
+  expect_same(Psd{.has_alpha = true}.file_of(on_white.bandjoin(alpha)), Psd().file_of(on_white));
+}
+
+TEST_F(OrdinaryFiles, AHeicPanoramaMayBeWiderThan16384Pixels) {
+  TiledHeic heic(discs(1, 3 * TiledHeic::kTileSide, TiledHeic::kTileSide));
+  heic.columns = 88;
+  heic.rows = 6;
+  heic.width = heic.columns * TiledHeic::kTileSide;
+  heic.height = heic.rows * TiledHeic::kTileSide;
+  for (std::mt19937 draw(1); std::cmp_less(heic.tiles.size(), heic.columns * heic.rows);) {
+    heic.tiles.push_back(heic.tiles[draw() % 3]);
+  }
+  EXPECT_EQ(features_in(extractor_.extract(heic.file())).width, 16'896);
+}
+
+TEST_F(OrdinaryFiles, AHeicMayHaveAnyOfItsFormatsBrands) {
+  const std::string plain = TiledHeic(discs(1, 380, 190)).file();
+  for (const char* brand : {"mif2", "miaf", "MiHE"}) {
+    expect_same(std::string(plain).replace(8, 4, brand), plain);
+  }
 }
 
 TEST_F(OrdinaryFiles, ABitmapWhoseAlphaIsAllZeroIsOpaque) {

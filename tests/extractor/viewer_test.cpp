@@ -1,5 +1,4 @@
 // A file is indexed as a viewer shows it, or refused with the cause.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <lcms2.h>
 #include <openjpeg.h>
@@ -321,6 +320,19 @@ TEST_F(Viewer, OnePageOfHalfTheSizeIsNoLevel) {
   expect_shows(file, other_, {.page = 2});
 }
 
+TEST_F(Viewer, OnlyWhatShowsThePageAgainIsALevel) {
+  const std::string file = tiff_of({{painting_.zoom(4, 4)},
+                                    {painting_.zoom(2, 2)},
+                                    {other_},
+                                    {other_.shrink(2, 2)},
+                                    {other_.shrink(4, 4)},
+                                    {other_.shrink(8, 8)}});
+  EXPECT_EQ(features(file).paging.pages, 2);
+  expect_shows(file, other_, {.page = 2});
+  EXPECT_EQ(features(file, {.version = 4}).paging.pages, 1);
+  EXPECT_TRUE(features(file, {.version = 4}).descriptors == features(file).descriptors);
+}
+
 TEST_F(Viewer, ASelectionHidesNothingInTilesAndPlanes) {
   const auto with_extra = [&](uint16_t kind) {
     return tiff_of({{painting_.bandjoin(left_half_), [&](TIFF* tiff) {
@@ -600,7 +612,15 @@ TEST_F(Viewer, MostJpegsWithRandomBytesInsideAreRefused) {
       refused += std::holds_alternative<vision::Refusal>(extractor_.extract(file)) ? 1 : 0;
     }
   }
-  EXPECT_GE(refused, 45) << "of 60";
+  EXPECT_GE(refused, 57) << "of 60";
+}
+
+TEST_F(Viewer, ADamagedJpegTileIsRefused) {
+  const std::string whole = saved_as(painting_, ".tif[tile,compression=jpeg]");
+  for (size_t tile = whole.find("\xFF\xDA"); tile < whole.size() / 2; tile = whole.find("\xFF\xDA", tile + 1)) {
+    expect_refusal(extractor_.extract(std::string(whole).replace(tile + 100, 512, 512, '\0')), Kind::unreadable,
+                   "damaged");
+  }
 }
 
 TEST_F(Viewer, ADeflatedTiffWithAZeroedBlockIsRefused) {
@@ -799,6 +819,55 @@ TEST_F(Viewer, AJpegsFlatPartsAreNotTakenForZeroedBlocks) {
   EXPECT_EQ(features(file).width, 2400);
 }
 
+TEST_F(Viewer, AJpegWithAFlatMarginMayBePadded) {
+  const std::string file = saved_as(grey_.embed(100, 100, 800, 1200), ".jpg[optimize_coding,strip]");
+  for (const std::string& padding : {std::string(32, '\0'), std::string(200, '\0'), std::string(3000, '\xFF')}) {
+    EXPECT_TRUE(features(std::string(file).insert(file.size() - 2, padding)).descriptors == features(file).descriptors);
+  }
+  const size_t lost = file.size() / 4;
+  expect_refusal(extractor_.extract(std::string(file).replace(file.size() - 2 - lost, lost, lost, '\0')),
+                 Kind::unreadable, "damaged");
+}
+
+TEST_F(Viewer, AJpegInATiffIsJudgedAsAFileIs) {
+  const auto in_tiff = [&](std::string jpeg) {
+    return written_by([&](const char* path) {
+      TIFF* tiff = TIFFOpen(path, "w");
+      for (const auto& [tag, value] : {std::pair{TIFFTAG_IMAGEWIDTH, grey_.width()},
+                                       {TIFFTAG_IMAGELENGTH, grey_.height()},
+                                       {TIFFTAG_BITSPERSAMPLE, 8},
+                                       {TIFFTAG_PHOTOMETRIC, PHOTOMETRIC_MINISBLACK},
+                                       {TIFFTAG_COMPRESSION, COMPRESSION_JPEG}}) {
+        TIFFSetField(tiff, tag, value);
+      }
+      TIFFWriteRawStrip(tiff, 0, jpeg.data(), std::ssize(jpeg));
+      TIFFClose(tiff);
+    });
+  };
+  const std::string whole = saved_as(grey_, ".jpg[strip]");
+  expect_shows(in_tiff(std::string(whole).insert(whole.size() - 2, 32, '\0')), grey_);
+  std::string stray = std::string(whole).insert(whole.find("\xFF\xC4"), "ab");
+  expect_shows(in_tiff(stray), grey_);
+  expect_refusal(extractor_.extract(in_tiff(stray.replace(stray.size() / 2, 4096, 4096, '\0'))), Kind::unreadable,
+                 "damaged");
+}
+
+TEST_F(Viewer, JpegTilesMayHaveAnExtraChannel) {
+  const auto file_of = [&](const VImage& colours, uint16_t extra) {
+    return tiff_of({{colours.bandjoin(left_half_), [&](TIFF* tiff) {
+                       tile(tiff);
+                       with_extras({extra})(tiff);
+                       TIFFSetField(tiff, TIFFTAG_PHOTOMETRIC,
+                                    colours.bands() == 1 ? PHOTOMETRIC_MINISBLACK : PHOTOMETRIC_RGB);
+                       TIFFSetField(tiff, TIFFTAG_COMPRESSION, COMPRESSION_JPEG);
+                     }}});
+  };
+  for (const VImage& colours : {painting_, grey_}) {
+    expect_shows(file_of(colours, EXTRASAMPLE_UNASSALPHA), colours.bandjoin(left_half_));
+    expect_shows(file_of(colours, EXTRASAMPLE_UNSPECIFIED), colours);
+  }
+}
+
 TEST_F(Viewer, Jpeg2000OfAnyDepthAndOffsetIsRead) {
   expect_shows(jpeg_2000_of(painting_, 8, 777), painting_);
   expect_shows(jpeg_2000_of(painting_, 12, 0), painting_);
@@ -808,7 +877,6 @@ TEST_F(Viewer, Jpeg2000OfAnyDepthAndOffsetIsRead) {
   expect_shows(saved_as(odd, ".jp2[subsample-mode=on,Q=60]"), odd);
 }
 
-// An open bug: journal/bugs/bitonal-jpeg-2000-loses-its-lines.md
 TEST_F(Viewer, Jpeg2000OfOneBitKeepsItsTones) {
   const VImage large = grey_.resize(8);
   const VImage place = VImage::xyz(large.width(), large.height());
@@ -820,7 +888,14 @@ TEST_F(Viewer, Jpeg2000OfOneBitKeepsItsTones) {
   const auto of_eight_bits = inliers_with(8);
   const auto of_one_bit = inliers_with(1);
   EXPECT_GT(of_eight_bits, 150);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(of_one_bit, 150), "of_one_bit");
+  EXPECT_GT(of_one_bit, 150);
+}
+
+TEST_F(Viewer, APyramidOfOneBitKeepsItsTones) {
+  const VImage large = grey_.resize(4);
+  const VImage place = VImage::xyz(large.width(), large.height());
+  const VImage dithered = large > ((place[0] * 97) + (place[1] * 57)).cast(VIPS_FORMAT_INT) % 256;
+  expect_shows(saved_as(dithered, ".tif[tile,pyramid,bitdepth=1]"), dithered);
 }
 
 TEST_F(Viewer, Jpeg2000WithAPaletteIsRead) {

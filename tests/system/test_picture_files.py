@@ -15,7 +15,7 @@ import pytest
 from PIL import Image, ImageCms
 
 from .faults import shell
-from .marks import open_bug, require, takes_minutes
+from .marks import require, takes_minutes
 from .peers import patiently, sure
 from .pictures import detailed, encoded, save
 from .timing import until
@@ -236,7 +236,6 @@ def test_a_deflate_tiff_with_a_zeroed_block_is_refused(site):
     assert [at for at in places if peer.search(sound[:at] + bytes(block) + sound[at + block :]).status == 200] == []
 
 
-@open_bug("psd-transparency-is-ignored")
 def test_ink_on_a_clear_photoshop_ground_can_be_published(site):
     peer = site.found(3)[0]
     ink = detailed(1).convert("L")

@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 from PIL import Image
 
-from .marks import open_bug, require
+from .marks import require
 from .peers import patiently
 from .pictures import detailed, encoded, picture, rescan, save
 
@@ -40,6 +40,9 @@ def raw_file(make, *, has_jpeg_directory, mask=None):
     jpeg = {254: 1, 259: 6, 513: 8 + len(PIXELS), 514: len(PREVIEW)}
     small = {**pixels, 254: 1, 262: 1}
     sensor = directory({**pixels, 254: 0, 262: 32803})
+    if make == "small sony":
+        lossless = b"\xff\xd8\xff\xc3" + struct.pack(">HBHHB", 17, 16, 96, 128, 3) + PIXELS
+        sensor = directory({**pixels, 254: 0, 258: 15, 259: 7, 262: 6, 273: add(lossless), 277: 3})
     if not has_jpeg_directory:
         first = directory({**small, 330: sensor})
     elif make == "nikon":
@@ -55,13 +58,12 @@ def raw_file(make, *, has_jpeg_directory, mask=None):
     return bytes(file)
 
 
-@pytest.mark.parametrize("make", ["nikon", "sony"])
+@pytest.mark.parametrize("make", ["nikon", "sony", "small sony"])
 def test_a_raw_file_is_read_by_its_preview(site, make):
     peer, *_ = site.found(3)
     assert peer.save(raw_file(make, has_jpeg_directory=True), name="raw") == peer.save(PREVIEW, name="preview")
 
 
-@open_bug("raw-file-is-indexed-by-its-mask")
 def test_a_larger_semantic_mask_is_not_taken_for_the_preview(site):
     peer, *_ = site.found(3)
     file = raw_file("nikon", has_jpeg_directory=True, mask=picture(2).convert("L").resize((2016, 1512)))
@@ -287,7 +289,6 @@ def test_a_thumbnail_and_metadata_are_no_damage(site):
     assert peer.run("publish", "scan.tif").returncode == 0
 
 
-@open_bug("cut-off-document-is-accepted-over-http")
 def test_a_document_that_is_cut_off_in_its_second_page_is_refused_over_http(site):
     peer = site.found(3)[0]
     whole = save("letter.tif", detailed(1), detailed(2)).read_bytes()
@@ -296,7 +297,6 @@ def test_a_document_that_is_cut_off_in_its_second_page_is_refused_over_http(site
     assert answer.status == 400
 
 
-@open_bug("pages-that-halve-pass-for-a-pyramid")
 def test_different_pages_that_halve_in_size_are_all_published(site):
     peer = site.found(3)[0]
     save("album.tif", *(detailed(page, (300, 220)).resize((2400 >> page, 1760 >> page)) for page in range(4)))

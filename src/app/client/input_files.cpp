@@ -24,6 +24,8 @@ namespace fs = std::filesystem;
 
 // Over the size of the most descriptors as floats.
 constexpr size_t kMaxDescriptorFileBytes = size_t{2} << 20;
+// No processor has more that a decoder chooses from.
+constexpr uint16_t kMostInstructionSets = 5;
 constexpr auto kImageEndings = std::to_array<std::string_view>(
     {".3fr",   ".arw", ".avif", ".bmp",  ".bvecs", ".cr2", ".cr3", ".crw",  ".dcr",  ".dng",  ".erf", ".fff",
      ".fvecs", ".gif", ".heic", ".heif", ".hif",   ".iiq", ".j2k", ".jfif", ".jp2",  ".jpeg", ".jpg", ".jpx",
@@ -106,6 +108,8 @@ std::string read_descriptor_file(const fs::path& path) {
 
 bool has_image_ending(const fs::path& path) { return std::ranges::count(kImageEndings, ending_of(path)) > 0; }
 
+bool has_photoshop_ending(const fs::path& path) { return ending_of(path) == ".psd" || ending_of(path) == ".psb"; }
+
 bool is_compressed_without_checksum(const fs::path& path) {
   return std::ranges::count(kEndingsWithoutChecksum, ending_of(path)) > 0;
 }
@@ -158,19 +162,19 @@ vision::Features read_image(const InputFile& file, ExtractorPool& extractors, vi
   return std::get<vision::Features>(std::move(extraction));
 }
 
-std::vector<vision::Features> read_pages(const InputFile& file, ExtractorPool& extractors, uint32_t version) {
-  std::vector<vision::Features> pages{read_image(file, extractors, {.version = version})};
+std::vector<vision::Features> read_pages(const InputFile& file, ExtractorPool& extractors, vision::Reading reading) {
+  std::vector<vision::Features> pages{read_image(file, extractors, reading)};
   const vision::Paging first = pages.front().paging;
   std::set<search::ImageId> seen{search::ImageId::of(pages.front().descriptors)};
-  for (uint32_t page = first.page + 1; page <= first.pages && !first.is_animation; ++page) {
+  for (reading.page = first.page + 1; reading.page <= first.pages && !first.is_animation; ++reading.page) {
     try {
-      vision::Features features = read_image(file, extractors, {.page = page, .version = version});
+      vision::Features features = read_image(file, extractors, reading);
       if (seen.insert(search::ImageId::of(features.descriptors)).second) {
         pages.push_back(std::move(features));
       }
     } catch (const Rejected& rejected) {
       if (rejected.code != "no_features") {
-        throw Rejected(rejected.code, fmt::format("page {}: {}", page, rejected.what()));
+        throw Rejected(rejected.code, fmt::format("page {}: {}", reading.page, rejected.what()));
       }
     }
   }
@@ -187,36 +191,37 @@ std::vector<search::ImageId> ids_of(std::span<const vision::Features> images) {
 
 std::vector<FormerId> former_ids_of(const InputFile& file, ExtractorPool& extractors) {
   std::vector<FormerId> ids;
-  for (uint32_t version = 1; version < vision::kFeaturesVersion; ++version) {
+  // Returns whether the file could be read so.
+  const auto add = [&](vision::Reading reading) {
     try {
-      if (version == 1) {
-        ids.push_back({search::ImageId::of(read_image(file, extractors, {.version = version}).descriptors)});
-        continue;
+      for (const vision::Features& page : read_pages(file, extractors, reading)) {
+        ids.push_back({search::ImageId::of(page.descriptors), reading.version == 1 ? 0 : page.paging.page});
       }
-      // Version 3 differs from the next only in which directories of a TIFF are pages, and version 2 found those too.
-      if (version == 3 && std::ranges::none_of(ids, [](const FormerId& former) { return former.page > 1; })) {
-        continue;
-      }
-      for (const vision::Features& page : read_pages(file, extractors, version)) {
-        ids.push_back({search::ImageId::of(page.descriptors), page.paging.page});
-      }
+      return true;
     } catch (const Rejected& rejected) {
       if (rejected.code == "busy") {
         throw;
       }
+      return false;
     }
+  };
+  add({.version = 1});
+  add({.version = 2});
+  // Version 3 differs from the next only in which directories of a TIFF are pages, and version 2 found those too.
+  if (std::ranges::any_of(ids, [](const FormerId& former) { return former.page > 1; })) {
+    add({.version = 3});
   }
+  for (vision::Reading reading{.version = 4};
+       reading.instruction_sets_left_out < kMostInstructionSets && add(reading);) {
+    ++reading.instruction_sets_left_out;
+  }
+  static_assert(vision::kFeaturesVersion == 5, "every earlier version is read here");
   return ids;
 }
 
 std::optional<search::ImageId> id_in_place_of(const InputFile& file) {
   std::error_code ignored;
   return fs::exists(file.path, ignored) ? std::nullopt : search::ImageId::parse(file.path.string());
-}
-
-search::ImageId id_of(const InputFile& file, ExtractorPool& extractors) {
-  const std::optional<search::ImageId> given = id_in_place_of(file);
-  return given ? *given : search::ImageId::of(read_image(file, extractors).descriptors);
 }
 
 }  // namespace mosaic::app::client

@@ -38,6 +38,7 @@ struct InputFile {
 };
 
 bool has_image_ending(const std::filesystem::path& path);
+bool has_photoshop_ending(const std::filesystem::path& path);
 // By its ending: damage may pass unseen in it, and its length depends on what it shows.
 bool is_compressed_without_checksum(const std::filesystem::path& path);
 
@@ -53,7 +54,7 @@ std::vector<InputFile> find_input_files(std::span<const std::filesystem::path> p
 vision::Features read_image(const InputFile& file, ExtractorPool& extractors, vision::Reading reading = {});
 // The same for each different page of a document that is not blank. An animation is one image.
 std::vector<vision::Features> read_pages(const InputFile& file, ExtractorPool& extractors,
-                                         uint32_t version = vision::kFeaturesVersion);
+                                         vision::Reading reading = {});
 std::vector<search::ImageId> ids_of(std::span<const vision::Features> images);
 
 struct FormerId {
@@ -67,7 +68,5 @@ std::vector<FormerId> former_ids_of(const InputFile& file, ExtractorPool& extrac
 
 // Where a command takes either: the id that was given, unless a file has that name.
 std::optional<search::ImageId> id_in_place_of(const InputFile& file);
-// That id, or else the id of the file's image. Throws Rejected.
-search::ImageId id_of(const InputFile& file, ExtractorPool& extractors);
 
 }  // namespace mosaic::app::client

@@ -195,6 +195,8 @@ Json remove_named(PeerClient& peer, const std::string& given, const std::string&
 
 struct PossibleIds {
   std::set<search::ImageId> ids;
+  // Those of them that only earlier versions gave it.
+  std::set<search::ImageId> former;
   // Why some pages' ids may be missing.
   std::optional<Rejected> unread;
 };
@@ -210,6 +212,7 @@ PossibleIds possible_ids(const InputFile& file, sync::FileReader& reader, Extrac
   for (const FormerId& former : contents.former_ids ? *contents.former_ids : former_ids_of(file, extractors)) {
     possible.ids.insert(former.id);
   }
+  possible.former = possible.ids;
   try {
     if (contents.pages.empty()) {
       for (const vision::Features& page : reader.read(file, extractors, contents)) {
@@ -225,6 +228,7 @@ PossibleIds possible_ids(const InputFile& file, sync::FileReader& reader, Extrac
   }
   for (const sync::FileContents::Page& page : contents.pages) {
     possible.ids.insert(page.id);
+    possible.former.erase(page.id);
   }
   return possible;
 }
@@ -243,6 +247,32 @@ void require_no_unread_pages(PeerClient& peer, const PossibleIds& possible) {
       }
     }
   }
+}
+
+// A former id may be another file's present one, as that of a cut-out is the whole photograph's. This takes such ids
+// out of `possible`, and removes only those of their listings that may be the file's.
+Json remove_from_shared_ids(PeerClient& peer, const InputFile& file, const sync::Survey& survey,
+                            PossibleIds& possible) {
+  const auto is_of_other_file = [&](const sync::Entry& entry) {
+    const std::optional<sync::Note> note = entry.live ? sync::read_note(peer, entry.key) : std::nullopt;
+    return (note && note->features_version >= vision::kFeaturesVersion) ||
+           (entry.live && has_photoshop_ending(file.path) && has_image_ending(entry.live->name) &&
+            !has_photoshop_ending(entry.live->name));
+  };
+  Json counts = nothing_removed();
+  for (const search::ImageId id : possible.former) {
+    const std::vector<sync::Entry> entries = survey.of(id);
+    if (std::ranges::none_of(entries, is_of_other_file)) {
+      continue;
+    }
+    possible.ids.erase(id);
+    for (const sync::Entry& entry : entries) {
+      if (entry.live && !is_of_other_file(entry)) {
+        add_to(counts, remove_all(peer, {{id, {entry.live->name}}}, entry.live->name));
+      }
+    }
+  }
+  return counts;
 }
 
 bool is_only_a_name(const InputFile& file) {
@@ -330,18 +360,21 @@ class Removal {
     if (is_only_a_name(file) && !options_.under) {
       return remove_named(worker.peer, file.path, "that is no id, no file, and no name of a listing of yours");
     }
-    const PossibleIds possible = possible_ids(file, reader_, worker.extractors, looks_);
+    PossibleIds possible = possible_ids(file, reader_, worker.extractors, looks_);
     if (possible.unread) {
       require_no_unread_pages(worker.peer, possible);
     }
     Result& result = results_[position] = {.unread = possible.unread};
     sync::Survey survey;
     read_names(worker.peer, possible.ids, survey);
+    const Json of_shared_ids =
+        options_.under ? nothing_removed() : remove_from_shared_ids(worker.peer, file, survey, possible);
     if (!possible.unread && !id_in_place_of(file) &&
         std::ranges::all_of(possible.ids, [&](search::ImageId id) { return survey.of(id).empty(); })) {
       note_looks(worker, file);
     }
     const std::set<std::string> names = remove_images(worker.peer, possible.ids, survey, result);
+    add_to(result.counts, of_shared_ids);
     if (options_.under || id_in_place_of(file)) {
       return finish(position);
     }

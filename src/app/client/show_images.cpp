@@ -8,14 +8,41 @@
 namespace mosaic::app::client {
 namespace {
 
-std::string target_of(const std::filesystem::path& id_or_path) {
+// The file's present id, and then those that earlier versions gave its page.
+std::vector<search::ImageId> candidates_for(const InputFile& file) {
+  if (const auto given = id_in_place_of(file)) {
+    return {*given};
+  }
   ExtractorPool extractors;
   try {
-    return "/v1/images/" + id_of({.path = id_or_path}, extractors).text();
+    const vision::Features features = read_image(file, extractors);
+    std::vector ids{search::ImageId::of(features.descriptors)};
+    for (const FormerId& former :
+         features.paging.is_revised ? former_ids_of(file, extractors) : std::vector<FormerId>()) {
+      if (former.page == features.paging.page && std::ranges::count(ids, former.id) == 0) {
+        ids.push_back(former.id);
+      }
+    }
+    return ids;
   } catch (const Rejected& rejected) {
     throw Rejected(rejected.code, fmt::format("{} is neither an id nor a usable file: {}",
-                                              printable(id_or_path.string()), rejected.what()));
+                                              printable(file.path.string()), rejected.what()));
   }
+}
+
+std::string target_of(PeerClient& client, const std::vector<search::ImageId>& candidates) {
+  const auto target = [](search::ImageId id) { return "/v1/images/" + id.text(); };
+  for (const search::ImageId id : std::span(candidates).first(candidates.size() > 1 ? candidates.size() : 0)) {
+    try {
+      client.get(target(id));
+      return target(id);
+    } catch (const Rejected& rejected) {
+      if (rejected.code != "not_found") {
+        throw;
+      }
+    }
+  }
+  return target(candidates.front());
 }
 
 Json with_all_listings(PeerClient& client, const std::string& target) {
@@ -51,8 +78,9 @@ std::string manifest_of(const Json& listings) {
 
 void show_image(const PeerOptions& peer, const std::filesystem::path& id_or_path,
                 const std::filesystem::path& thumbnail_file) {
-  const std::string target = target_of(id_or_path);
+  const std::vector<search::ImageId> candidates = candidates_for({.path = id_or_path});
   PeerClient client(peer);
+  const std::string target = target_of(client, candidates);
   const Json image = with_all_listings(client, target);
   if (!thumbnail_file.empty()) {
     write_file(thumbnail_file, client.download(target + "/thumbnail", "JPEG", is_whole_jpeg));
@@ -68,7 +96,9 @@ void show_image(const PeerOptions& peer, const std::filesystem::path& id_or_path
 }
 
 void show_audit(const PeerOptions& peer, const std::filesystem::path& id_or_path) {
-  const Json audit = PeerClient(peer).get(target_of(id_or_path) + "/audit");
+  const std::vector<search::ImageId> candidates = candidates_for({.path = id_or_path});
+  PeerClient client(peer);
+  const Json audit = client.get(target_of(client, candidates) + "/audit");
   print_answer(peer, audit,
                fmt::format("{}, each on at least {} and {}\n", counted(audit.at("postings"), "posting"),
                            counted(audit.at("min_copies"), "peer"), counted(audit.at("min_machines"), "machine")));

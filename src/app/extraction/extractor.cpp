@@ -181,6 +181,11 @@ vision::Extraction Extractor::extract_open_file(int file, vision::Reading readin
       return extraction;
     }
   }
+  // Only the package for Arm has it.
+  if (const std::string former = options_.program.string() + "-former";
+      reading.version <= 4 && access(former.c_str(), X_OK) == 0) {
+    return ask(former, former_process_, file, reading);
+  }
   return ask(options_.program, process_, file, reading);
 }
 

@@ -49,6 +49,7 @@ class Extractor {
   ExtractorOptions options_;
   std::unique_ptr<Process> process_;
   std::unique_ptr<Process> jpeg_process_;
+  std::unique_ptr<Process> former_process_;
 };
 
 }  // namespace mosaic::app

@@ -24,10 +24,13 @@ class FilledAllocations {
   FilledAllocations& operator=(const FilledAllocations&) = delete;
 };
 
+// libvips' own limit is 16,384 pixels on a side, which a phone's panorama passes.
+vips::VOption* of_any_size() { return strictly()->set("unlimited", true); }
+
 // libheif calls many a valid header invalid, such as that of a picture which is derived from another.
 VImage open_heif(std::string_view file) {
   try {
-    return VImage::heifload_source(source_of(file), strictly());
+    return VImage::heifload_source(source_of(file), of_any_size());
   } catch (const vips::VError& error) {
     const std::string_view words = error.what();
     if (words.find("Invalid input") != words.npos && words.find("end of file") == words.npos && has_whole_boxes(file)) {
@@ -64,7 +67,7 @@ HeifReading read_heif_in_memory_of(uint8_t filling, std::string_view file, Wish 
   const int number =
       static_cast<int>(wish.page) - (static_cast<int>(wish.page) <= primary.get_int("heif-primary") ? 1 : 0);
   const VImage stored =
-      wish.page == 0 ? primary : VImage::heifload_source(source_of(file), strictly()->set("page", number));
+      wish.page == 0 ? primary : VImage::heifload_source(source_of(file), of_any_size()->set("page", number));
   shape_of(stored).require_within_limits();
   return {.picture = page_from(stored, std::nullopt)};
 }

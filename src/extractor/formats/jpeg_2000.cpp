@@ -80,6 +80,22 @@ class Decoder {
     return std::max(resolutions, 1U) - 1;
   }
 
+  // A lower resolution has the same depth, so its means of many pixels would be rounded to these few tones.
+  bool has_few_tones() const { return image_->comps[0].prec < 8; }
+
+  bool can_be_cut_anywhere() const {
+    return std::ranges::all_of(std::span(image_->comps, image_->numcomps),
+                               [](const Component& one) { return one.dy == 1; });
+  }
+
+  // Call it before `decode`. REQUIRES: `top` lies within the picture.
+  void keep_to_rows(int64_t top, int64_t count) {
+    const int64_t first = image_->y0 + top;
+    require(opj_set_decode_area(codec_.get(), image_.get(), static_cast<int>(image_->x0), static_cast<int>(first),
+                                static_cast<int>(image_->x1),
+                                static_cast<int>(std::min<int64_t>(first + count, image_->y1))) != 0);
+  }
+
   const opj_image_t& decode() {
     require(opj_decode(codec_.get(), stream_.get(), image_.get()) != 0);
     require(std::ranges::all_of(std::span(image_->comps, image_->numcomps),
@@ -162,6 +178,66 @@ bool has_zeros_for_its_end(std::string_view file) {
   return file.ends_with(kZeros) && file.find("\xFF\xD9", file.rfind(kTileStart)) == std::string_view::npos;
 }
 
+// With its own copy of the pixels.
+VImage stored_picture_of(const opj_image_t& image) {
+  const std::vector<Component> components = shown_components(image);
+  const Component& grid = components.front();
+  const bool is_ycc =
+      components.size() >= 3 && (image.color_space == OPJ_CLRSPC_SYCC || image.color_space == OPJ_CLRSPC_EYCC ||
+                                 (image.color_space != OPJ_CLRSPC_SRGB && components[1].dx > grid.dx));
+  const uint32_t depth = grid.prec > 8 ? 16 : 8;
+  VImage stored = VImage::new_memory();
+  vips_image_init_fields(stored.get_image(), static_cast<int>(grid.w), static_cast<int>(grid.h),
+                         static_cast<int>(components.size()), depth == 8 ? VIPS_FORMAT_UCHAR : VIPS_FORMAT_USHORT,
+                         VIPS_CODING_NONE, interpretation_of(image, components.size(), depth), 1, 1);
+  if (vips_image_write_prepare(stored.get_image()) != 0) {
+    throw Refused::out_of_memory();
+  }
+  std::vector<uint16_t> row(size_t{grid.w} * components.size());
+  for (uint32_t y = 0; y < grid.h; ++y) {
+    uint16_t* pixel = row.data();
+    for (uint32_t x = 0; x < grid.w; ++x, pixel += components.size()) {
+      std::ranges::transform(components, pixel, [&](const Component& one) { return value_at(one, grid, x, y, depth); });
+      if (is_ycc) {
+        ycc_to_rgb(pixel, depth);
+      }
+    }
+    if (uint8_t* out = VIPS_IMAGE_ADDR(stored.get_image(), 0, y); depth == 8) {
+      std::ranges::copy(row, out);
+    } else {
+      std::memcpy(out, row.data(), 2 * row.size());
+    }
+  }
+  stored = stored.copy();
+  set_profile(stored, {reinterpret_cast<const char*>(image.icc_profile_buf), image.icc_profile_len});
+  return stored;
+}
+
+// In the pixels of its first component.
+Shape sampled_shape(const Shape& shape, const Component& grid) {
+  return {.width = (shape.width + grid.dx - 1) / grid.dx,
+          .height = (shape.height + grid.dy - 1) / grid.dy,
+          .pixel_aspect = static_cast<double>(grid.dy) / grid.dx};
+}
+
+// A band at a time, since OpenJPEG takes four bytes for each value.
+Picture read_at_full_size(std::string_view file, const Decoder& header, double pixels) {
+  constexpr int64_t kPixelsInBand = 16'000'000;
+  const Shape shape = header.shape();
+  const int64_t rows = header.can_be_cut_anywhere() ? kPixelsInBand / shape.width : shape.height;
+  VImage stored;
+  Shape sampled;
+  for (int64_t top = 0; top < shape.height; top += rows) {
+    Decoder decoder(file, 0);
+    decoder.keep_to_rows(top, rows);
+    const opj_image_t& image = decoder.decode();
+    const VImage band = stored_picture_of(image);
+    stored = top == 0 ? band : stored.join(band, VIPS_DIRECTION_VERTICAL);
+    sampled = sampled_shape(shape, image.comps[0]);
+  }
+  return to_picture(stored, sampled, pixels);
+}
+
 }  // namespace
 
 Picture read_jpeg_2000(std::string_view file, Wish wish) {
@@ -179,37 +255,14 @@ Picture read_jpeg_2000(std::string_view file, Wish wish) {
       break;
     }
   }
+  if (wish.version > 4 && halvings > 0 && header.has_few_tones()) {
+    Picture picture = read_at_full_size(file, header, wish.pixels);
+    picture.is_revised = true;
+    return picture;
+  }
   Decoder decoder(file, halvings);
   const opj_image_t& image = decoder.decode();
-
-  const std::vector<Component> components = shown_components(image);
-  const Component& grid = components.front();
-  const bool is_ycc =
-      components.size() >= 3 && (image.color_space == OPJ_CLRSPC_SYCC || image.color_space == OPJ_CLRSPC_EYCC ||
-                                 (image.color_space != OPJ_CLRSPC_SRGB && components[1].dx > grid.dx));
-  const uint32_t depth = grid.prec > 8 ? 16 : 8;
-  std::vector<uint16_t> pixels(size_t{grid.w} * grid.h * components.size());
-  uint16_t* pixel = pixels.data();
-  for (uint32_t y = 0; y < grid.h; ++y) {
-    for (uint32_t x = 0; x < grid.w; ++x, pixel += components.size()) {
-      std::ranges::transform(components, pixel, [&](const Component& one) { return value_at(one, grid, x, y, depth); });
-      if (is_ycc) {
-        ycc_to_rgb(pixel, depth);
-      }
-    }
-  }
-
-  VImage stored =
-      VImage::new_from_memory(pixels.data(), 2 * pixels.size(), static_cast<int>(grid.w), static_cast<int>(grid.h),
-                              static_cast<int>(components.size()), VIPS_FORMAT_USHORT)
-          .cast(depth == 8 ? VIPS_FORMAT_UCHAR : VIPS_FORMAT_USHORT);
-  stored = stored.copy(VImage::option()->set("interpretation", interpretation_of(image, components.size(), depth)));
-  set_profile(stored, {reinterpret_cast<const char*>(image.icc_profile_buf), image.icc_profile_len});
-  return to_picture(stored,
-                    {.width = (shape.width + grid.dx - 1) / grid.dx,
-                     .height = (shape.height + grid.dy - 1) / grid.dy,
-                     .pixel_aspect = static_cast<double>(grid.dy) / grid.dx},
-                    wish.pixels);
+  return to_picture(stored_picture_of(image), sampled_shape(shape, image.comps[0]), wish.pixels);
 }
 
 }  // namespace mosaic::extractor

@@ -1,4 +1,5 @@
 // JPEG XL with libjxl, since libvips cannot choose a frame.
+#include <hwy/targets.h>
 #include <jxl/decode_cxx.h>
 
 #include "extractor/formats/formats.h"
@@ -12,6 +13,22 @@ void require(JxlDecoderStatus status) {
   if (status != JXL_DEC_SUCCESS) {
     throw status == JXL_DEC_NEED_MORE_INPUT ? Refused::cut_off() : Refused::damaged();
   }
+}
+
+// libjxl computes in floats, and each set of vector instructions rounds in its own way, which also depends on the
+// processor's maker. Only its plain code gives the same pixels everywhere.
+void choose_instructions(Wish wish) {
+  constexpr int64_t kPlain = HWY_SCALAR | HWY_EMU128;
+  // Debian's libjxl has no code for that one. A better set has a lower bit.
+  static const int64_t kOfProcessor = hwy::SupportedTargets() & ~kPlain & ~HWY_AVX3_DL;
+  int64_t sets = wish.version > 4 ? 0 : kOfProcessor;
+  for (uint32_t left_out = 0; left_out < wish.instruction_sets_left_out; ++left_out) {
+    sets &= sets - 1;
+    if (sets == 0) {
+      throw Refused::no_other_processor();
+    }
+  }
+  hwy::DisableTargets(~(sets | kPlain));
 }
 
 JxlDecoderPtr open(std::string_view file, int events) {
@@ -42,6 +59,7 @@ uint32_t count_frames(std::string_view file) {
 }  // namespace
 
 Picture read_jpeg_xl(std::string_view file, Wish wish) {
+  choose_instructions(wish);
   const JxlDecoderPtr owner = open(file, JXL_DEC_BASIC_INFO | JXL_DEC_COLOR_ENCODING | JXL_DEC_FULL_IMAGE);
   JxlDecoder* decoder = owner.get();
   advance_to(JXL_DEC_BASIC_INFO, decoder);
@@ -88,6 +106,7 @@ Picture read_jpeg_xl(std::string_view file, Wish wish) {
   picture.profile.assign(icc.begin(), icc.end());
   picture.pages = frames;
   picture.animated = frames > 1;
+  picture.is_revised = wish.version > 4;
   return picture;
 }
 

@@ -227,7 +227,11 @@ Picture read_psd(std::string_view file, Wish wish) {
   VImage stored = in_its_colours(view_of(pixels.data, pixels.cols, pixels.rows, pixels.channels()), document);
   set_profile(stored, document.mode == Mode::lab ? "" : document.profile);
   Picture picture = to_picture(stored, document.shape, wish.pixels);
-  picture.ignored_alpha = unapplied_alpha(document, pixels, picture.rgba, wish.pixels);
+  if (const cv::Mat alpha = wish.version > 4 ? unapplied_alpha(document, pixels, picture.rgba, wish.pixels) : cv::Mat();
+      !alpha.empty()) {
+    cv::insertChannel(alpha, picture.rgba, 3);
+    picture.is_revised = true;
+  }
   return picture;
 }
 

@@ -6,7 +6,7 @@
 #include <optional>
 #include <ranges>
 
-#include "extractor/formats/big_endian.h"
+#include "extractor/formats/camera_raw.h"
 #include "extractor/formats/formats.h"
 #include "extractor/formats/jpeg.h"
 #include "extractor/formats/tiff_numbers.h"
@@ -15,36 +15,17 @@ namespace mosaic::extractor {
 namespace {
 
 constexpr std::string_view kJpegStart = "\xFF\xD8\xFF";
-constexpr int kMostSegments = 256;
 // So many JPEGs of one size are the tiles of a picture.
 constexpr size_t kLeastTiles = 4;
 
 [[noreturn]] void refuse() { throw Refused::rare("a camera's raw file without a large JPEG preview"); }
 
-// Zero unless the bytes begin a lossy JPEG. A lossless one holds the sensor's data.
-uint64_t pixels_of_jpeg(std::string_view bytes) {
-  ByteReader segments(bytes.substr(2));
-  for (int count = 0; count < kMostSegments; ++count) {
-    const uint64_t marker = read_number(segments, 2);
-    ByteReader body(segments.take(read_number(segments, 2) - 2));
-    const bool starts_lossy_frame = marker >= 0xFFC0 && marker <= 0xFFC2;
-    const bool is_table = marker == 0xFFC4 || marker == 0xFFDB || marker == 0xFFDD;
-    if (starts_lossy_frame) {
-      const uint64_t height = read_number(body, 1) == 8 ? read_number(body, 2) : 0;
-      return height * read_number(body, 2);
-    }
-    if (!is_table && marker < 0xFFE0) {
-      break;
-    }
-  }
-  return 0;
-}
-
-// From its start to the end of the file.
-std::string_view preview_in(std::string_view file) {
+// From its start to the end of the file. Empty if there is none.
+std::string_view preview_in(std::string_view file, const std::set<uint64_t>& passed_over) {
   std::map<uint64_t, std::vector<size_t>, std::greater<>> starts_by_pixels;
   for (size_t at = 0; (at = file.find(kJpegStart, at)) != std::string_view::npos; ++at) {
-    if (const uint64_t pixels = pixels_of_jpeg(file.substr(at)); pixels >= kWorkingPixels) {
+    if (const uint64_t pixels = JpegFrame::at_start_of(file.substr(at)).pixels;
+        pixels >= kWorkingPixels && !passed_over.contains(at)) {
       starts_by_pixels[pixels].push_back(at);
     }
   }
@@ -53,7 +34,7 @@ std::string_view preview_in(std::string_view file) {
       return file.substr(starts.front());
     }
   }
-  refuse();
+  return {};
 }
 
 // Most raw files begin as a TIFF does, and Canon's CR3 has one in a box. The others leave it to the preview.
@@ -77,8 +58,16 @@ std::optional<int> orientation_of(std::string_view file) {
 }  // namespace
 
 Picture read_camera_raw(std::string_view file, Wish wish) {
-  return read_jpeg_with([](const cv::Mat&, const JpegHeader&, Wish) -> Picture { refuse(); }, preview_in(file), wish,
-                        orientation_of(file));
+  const std::string_view largest = preview_in(file, {});
+  const std::set<uint64_t> others = wish.version > 4 ? starts_of_other_than_previews(file) : std::set<uint64_t>();
+  const std::string_view preview = others.empty() ? largest : preview_in(file, others);
+  if (preview.empty()) {
+    refuse();
+  }
+  Picture picture = read_jpeg_with([](const cv::Mat&, const JpegHeader&, Wish) -> Picture { refuse(); }, preview, wish,
+                                   orientation_of(file));
+  picture.is_revised = preview.size() != largest.size();
+  return picture;
 }
 
 }  // namespace mosaic::extractor

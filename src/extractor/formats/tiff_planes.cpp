@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <functional>
 #include <vector>
 
 #include "extractor/refused.h"
@@ -19,8 +20,8 @@ T field(TIFF* tiff, uint32_t tag) {
 }
 
 // A strip is taken for a tile of the full width.
-VImage read_plane(TIFF* tiff, uint16_t channel, VipsBandFormat format) {
-  const size_t sample_bytes = vips_format_sizeof(format);
+VImage read_plane(TIFF* tiff, uint16_t channel, VipsBandFormat format, int bands = 1) {
+  const size_t sample_bytes = vips_format_sizeof(format) * bands;
   const size_t width = field<uint32_t>(tiff, TIFFTAG_IMAGEWIDTH);
   const size_t height = field<uint32_t>(tiff, TIFFTAG_IMAGELENGTH);
   const bool is_tiled = TIFFIsTiled(tiff) != 0;
@@ -45,7 +46,7 @@ VImage read_plane(TIFF* tiff, uint16_t channel, VipsBandFormat format) {
     }
   }
   VipsImage* const copy = vips_image_new_from_memory_copy(plane.data(), plane.size(), static_cast<int>(width),
-                                                          static_cast<int>(height), 1, format);
+                                                          static_cast<int>(height), bands, format);
   if (copy == nullptr) {
     throw Refused::out_of_memory();
   }
@@ -67,15 +68,14 @@ VipsBandFormat format_of(TIFF* tiff) {
   return VIPS_FORMAT_FLOAT;
 }
 
-}  // namespace
-
-VImage read_grey_or_ink_planes(TIFF* tiff) {
+VImage colours_and_alpha(TIFF* tiff, const std::function<VImage(int)>& channel_at) {
   const VipsBandFormat format = format_of(tiff);
   const bool is_inks = field<uint16_t>(tiff, TIFFTAG_PHOTOMETRIC) == PHOTOMETRIC_SEPARATED;
-  const uint16_t colours = is_inks ? 4 : 1;
-  VImage shown = read_plane(tiff, 0, format);
+  const bool is_rgb = field<uint16_t>(tiff, TIFFTAG_PHOTOMETRIC) == PHOTOMETRIC_RGB;
+  const uint16_t colours = is_inks ? 4 : (is_rgb ? 3 : 1);
+  VImage shown = channel_at(0);
   for (uint16_t channel = 1; channel < colours; ++channel) {
-    shown = shown.bandjoin(read_plane(tiff, channel, format));
+    shown = shown.bandjoin(channel_at(channel));
   }
   if (field<uint16_t>(tiff, TIFFTAG_PHOTOMETRIC) == PHOTOMETRIC_MINISWHITE &&
       vips_band_format_isuint(format) != FALSE) {
@@ -86,7 +86,7 @@ VImage read_grey_or_ink_planes(TIFF* tiff) {
   TIFFGetField(tiff, TIFFTAG_EXTRASAMPLES, &extras, &kinds);
   for (uint16_t extra = 0; extra < extras && shown.bands() == colours; ++extra) {
     if (kinds[extra] != EXTRASAMPLE_UNSPECIFIED) {
-      shown = shown.bandjoin(read_plane(tiff, field<uint16_t>(tiff, TIFFTAG_SAMPLESPERPIXEL) - extras + extra, format));
+      shown = shown.bandjoin(channel_at(field<uint16_t>(tiff, TIFFTAG_SAMPLESPERPIXEL) - extras + extra));
     }
     if (kinds[extra] == EXTRASAMPLE_ASSOCALPHA) {
       const double opaque = format == VIPS_FORMAT_FLOAT ? 1 : vips_image_get_format_max(format);
@@ -95,7 +95,19 @@ VImage read_grey_or_ink_planes(TIFF* tiff) {
     }
   }
   const VipsInterpretation grey = format == VIPS_FORMAT_USHORT ? VIPS_INTERPRETATION_GREY16 : VIPS_INTERPRETATION_B_W;
-  return shown.copy(VImage::option()->set("interpretation", is_inks ? VIPS_INTERPRETATION_CMYK : grey));
+  return shown.copy(VImage::option()->set(
+      "interpretation", is_inks ? VIPS_INTERPRETATION_CMYK : (is_rgb ? VIPS_INTERPRETATION_sRGB : grey)));
+}
+
+}  // namespace
+
+VImage read_grey_or_ink_planes(TIFF* tiff) {
+  return colours_and_alpha(tiff, [&](int channel) { return read_plane(tiff, channel, format_of(tiff)); });
+}
+
+VImage read_jpeg_tiles(TIFF* tiff) {
+  const VImage all = read_plane(tiff, 0, VIPS_FORMAT_UCHAR, field<uint16_t>(tiff, TIFFTAG_SAMPLESPERPIXEL));
+  return colours_and_alpha(tiff, [&](int channel) { return all[channel]; });
 }
 
 VImage read_lab_planes(TIFF* tiff) {

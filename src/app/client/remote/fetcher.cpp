@@ -71,7 +71,8 @@ void Fetcher::refresh(InputFile& input, const Link& link, ExtractorPool& extract
   if (Download download(folder); download.fetch(link, receipt.edition)) {
     const fs::path file = download.file();
     receipt = {download.edition(), {fs::file_size(file), starts_as_compressed_without_checksum(file)}};
-    if (const vision::Features features = read_image({.path = file}, extractors); features.paging.pages <= 1) {
+    if (const vision::Features features = read_image({.path = file}, extractors);
+        features.paging.pages <= 1 && !features.paging.is_revised) {
       write_in_place(file, vision::serialize_features(features));
     }
     write_in_place(receipt_beside(copy), fmt::format("{}\n{}", checksum_of(file, receipt), receipt.text()));

@@ -1,4 +1,5 @@
-// Keeps what a sync needs of pictures on the web in the user's cache: their features, or all of a document.
+// Keeps what a sync needs of pictures on the web in the user's cache: their features, or the whole file if it has
+// further pages or former ids.
 #pragma once
 
 #include "app/client/input_files.h"

@@ -10,7 +10,7 @@
 #include "runtime/hash.h"
 
 // Each line of the cache is a checksum of the rest, a fingerprint, and "ID PAGE" for each page. If the former ids are
-// known, "former 0" and the same for each of them follow.
+// known, "former 0" and the same for each of them follow. A revised file has "revised 0" between the two.
 
 namespace mosaic::app::client::sync {
 namespace {
@@ -36,6 +36,7 @@ std::string line_of(const FileContents& contents) {
   for (const auto& [id, number] : contents.pages) {
     rest += fmt::format(" {} {}", id.text(), number);
   }
+  rest += contents.is_revised ? " revised 0" : "";
   if (contents.former_ids) {
     rest += " former 0";
     for (const FormerId& former : *contents.former_ids) {
@@ -51,7 +52,9 @@ FileContents parse(const std::string& rest) {
   words >> contents.fingerprint;
   uint32_t number = 0;
   for (std::string word; words >> word >> number;) {
-    if (const auto id = search::ImageId::parse(word); !id) {
+    if (word == "revised") {
+      contents.is_revised = true;
+    } else if (const auto id = search::ImageId::parse(word); !id) {
       contents.former_ids.emplace();
     } else if (contents.former_ids) {
       contents.former_ids->push_back({.id = *id, .page = number});
@@ -93,6 +96,7 @@ std::vector<vision::Features> FileReader::read(const InputFile& file, ExtractorP
   FileContents found{.fingerprint = contents.fingerprint, .bytes = contents.bytes};
   for (const vision::Features& page : features) {
     found.pages.push_back({search::ImageId::of(page.descriptors), page.paging.page});
+    found.is_revised |= page.paging.is_revised;
   }
   if (found.pages != contents.pages) {
     remember(file, found);

@@ -22,6 +22,8 @@ struct FileContents {
   uint64_t bytes = 0;
   // None if they are not known.
   std::vector<Page> pages;
+  // Some page is, as in vision::Paging.
+  bool is_revised = false;
   std::optional<std::vector<FormerId>> former_ids;
 };
 

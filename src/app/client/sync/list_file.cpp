@@ -264,7 +264,8 @@ class FileListing {
       return !removed.empty();
     }
     const bool is_all_removed =
-        file_.former_id_of_all && kept_.empty() && now_.holdings.at({name_, *file_.former_id_of_all}).is_removed();
+        kept_.empty() && ((file_.former_id_of_all && now_.holdings.at({name_, *file_.former_id_of_all}).is_removed()) ||
+                          (page.was_passed_over && any(now_.entries_of(file_.pages.front()), &Entry::is_removed)));
     const auto was_replaced_here = [&](const Entry& entry) {
       return has_this_name(entry) && !was_deleted(entry) && moving({&entry}).empty();
     };
@@ -431,7 +432,8 @@ class FileListing {
     const auto leaves_it_to_the_name = [&](const Entry& old) {
       return is_withdrawn(old) && (file_.pages.size() == 1 || !old.note) && !has_taken_it_along(old);
     };
-    if (any(scans, is_withdrawn) || any(earlier_, leaves_it_to_the_name)) {
+    if (any(scans, is_withdrawn) || any(earlier_, leaves_it_to_the_name) ||
+        (page.was_passed_over && any(now_.entries_of(file_.pages.front()), is_withdrawn))) {
       return true;
     }
     // The file's own earlier scan is a later word on it than any listing that has ended.

@@ -29,6 +29,9 @@ struct Page {
   ImageId id;
   // Those that earlier versions of the features gave it. They count as the page itself.
   std::vector<ImageId> former_ids;
+  // Version 4 of the features may have taken it for a level of a pyramid, which a removal or withdrawal would have
+  // missed.
+  bool was_passed_over = false;
 
   bool is(ImageId image) const;
 };

@@ -76,7 +76,7 @@ bool Scout::explore(BatchWorker& worker, size_t position) {
   }
   file.bytes = contents.bytes;
   for (const FileContents::Page& page : contents.pages) {
-    file.pages.push_back({.id = page.id});
+    file.pages.push_back({.id = page.id, .was_passed_over = contents.is_revised && !file.pages.empty()});
     survey_.read_record(worker.peer, page.id);
   }
   if (!std::ranges::all_of(run_.only_pages, [&](ImageId page) { return has_page(file, page); })) {
@@ -117,6 +117,7 @@ bool Scout::explore(BatchWorker& worker, size_t position) {
 
   // That reads the file several times more, so it takes a sign that an earlier version may have published it.
   if (std::ranges::any_of(others, may_have_former_id) || readings_[position].is_like_former_id ||
+      (contents.is_revised && has_unlisted_page) ||
       (has_new_page && !synced_.contains(file.collection) && has_unnoted_wishes_.get())) {
     is_known |= read_former_ids(worker, position);
   }
@@ -196,18 +197,22 @@ void Scout::find_unnoted_copies(BatchWorker& worker, size_t position) {
 }
 
 bool Scout::read_former_ids(BatchWorker& worker, size_t position) {
-  FileContents& contents = readings_[position].contents;
   File& file = selection_.files[position];
-  reader_.read_former_ids(selection_.inputs[position], worker.extractors, contents);
-  assign_former_ids(contents, file);
+  reader_.read_former_ids(selection_.inputs[position], worker.extractors, readings_[position].contents);
+  FileContents contents = readings_[position].contents;
   bool is_known = false;
-  for (const FormerId& former : *contents.former_ids) {
-    if (!has_page(file, former.id)) {
-      survey_.read_record(worker.peer, former.id);
-      survey_.note_picture(former.id);
-      is_known |= !survey_.of(former.id).empty();
+  // A former id may be another file's present one, as that of a cut-out is the whole photograph's.
+  std::erase_if(*contents.former_ids, [&](const FormerId& former) {
+    if (has_page(file, former.id)) {
+      return false;
     }
-  }
+    survey_.read_record(worker.peer, former.id);
+    survey_.note_picture(former.id);
+    const std::vector<Entry> entries = survey_.of(former.id);
+    is_known |= !entries.empty();
+    return !entries.empty() && std::ranges::none_of(entries, may_have_former_id);
+  });
+  assign_former_ids(contents, file);
   return is_known;
 }
 

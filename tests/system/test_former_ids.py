@@ -1,0 +1,129 @@
+"""What was published under version 4 of the features is still shown, synced and removed by its file."""
+
+import socket
+import struct
+import subprocess
+import tempfile
+import threading
+from functools import partial
+from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+import pytest
+
+from .peers import PROGRAM, sure
+from .pictures import detailed, save
+from .test_tiff_and_raw_files import raw_file
+
+
+def features_of_version_4(path):
+    """Asked for as a peer of 0.5.0 asks, which may outlive its package."""
+    ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+    extractor = subprocess.Popen([PROGRAM.with_name("mosaic-extract"), "--serve"], stdin=theirs)
+    with ours, theirs, path.open("rb") as file, tempfile.TemporaryFile() as answer:
+        socket.send_fds(ours, [struct.pack("IIIddddq", 0, 4, 0, 0, 0, 1, 1, 60_000)], [file.fileno(), answer.fileno()])
+        status = ours.recv(4)
+        extractor.kill()
+        extractor.wait()
+        answer.seek(0)
+        assert (status, answer.read(10)) == (bytes(4), struct.pack("<BIIB", 0, 1, 1, 0))
+        return answer.read()
+
+
+def lossy_jpeg_xl():
+    subprocess.run(["vips", "copy", save("plain.png", detailed(1)), "lossy.jxl[distance=3]"], check=True)
+    return Path("lossy.jxl").read_bytes()
+
+
+def cut_out():
+    grey = detailed(1).convert("L")
+    header = b"8BPS" + struct.pack(">H6xHIIHHII", 1, 2, grey.height, grey.width, 8, 1, 0, 0)
+    alpha = (b"\xff" * 200).ljust(grey.width, b"\0") * grey.height
+    return header + struct.pack(">IIhH", 6, 2, -1, 0) + grey.tobytes() + alpha
+
+
+def masked_raw_file():
+    return raw_file("nikon", has_jpeg_directory=True, mask=detailed(2, (800, 600)).convert("L"))
+
+
+def album():
+    pages = (detailed(page, (300, 220)).resize((2400 >> page, 1760 >> page)) for page in range(4))
+    return save("album.tif", *pages).read_bytes()
+
+
+KINDS = {"a.jxl": lossy_jpeg_xl, "a.psd": cut_out, "a.dng": masked_raw_file, "a.tif": album}
+each_kind = pytest.mark.parametrize("name", KINDS)
+
+
+@pytest.fixture
+def peer(site):
+    return site.found(3)[0]
+
+
+def published_formerly(peer, name):
+    Path("scans").mkdir()
+    Path("scans", name).write_bytes(KINDS[name]())
+    return peer.save(features_of_version_4(Path("scans", name)), name=name, title="Kept")
+
+
+def listed(peer):
+    return sorted((listing["name"], listing["title"]) for listing in peer.catalogue())
+
+
+@each_kind
+def test_a_sync_keeps_its_title_and_withdrawal(peer, name):
+    former = published_formerly(peer, name)
+    sure(lambda: peer.edit(former, name=name, thumbnail=False))
+    assert peer.ask("get", f"scans/{name}")["id"] == former
+    peer.must("publish", "scans")
+    assert listed(peer) == [(name, "Kept")] * (4 if name == "a.tif" else 1)
+    assert peer.listings_of(f"scans/{name}")
+    assert {peer.get(listing["id"], "/thumbnail").status for listing in peer.catalogue()} == {404}
+
+
+@each_kind
+def test_its_file_removes_it(peer, name):
+    published_formerly(peer, name)
+    peer.must("remove", f"scans/{name}")
+    assert listed(peer) == []
+
+
+@each_kind
+@pytest.mark.parametrize("new_name", ["a", "renamed"])
+def test_it_stays_removed(peer, name, new_name):
+    published_formerly(peer, name)
+    sure(lambda: peer.remove_named(name))
+    file = Path("scans", name).rename(name)
+    save("scans/other.png", detailed(9))
+    peer.must("publish", "scans")
+    file.rename(Path("scans", name).with_stem(new_name))
+    peer.must("publish", "scans")
+    assert listed(peer) == [("other.png", "")]
+
+
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_a_url_has_former_ids_too(peer, is_removed):
+    with ThreadingHTTPServer(("127.0.0.1", 0), partial(SimpleHTTPRequestHandler, directory="scans")) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        url = f"http://127.0.0.1:{server.server_port}/a.dng"
+        former = published_formerly(peer, "a.dng")
+        if is_removed:
+            peer.erase(former)
+        Path("urls.csv").write_text(f"file,listing_name\n{url},a.dng\n")
+        peer.must("publish", "--manifest", "urls.csv")
+        server.shutdown()
+    assert listed(peer) == ([] if is_removed else [("a.dng", "Kept")])
+    assert not peer.has(former)
+
+
+@pytest.mark.parametrize("by_sync", [False, True])
+def test_the_photograph_outlasts_its_cut_out_whose_former_id_it_has(peer, by_sync):
+    former = published_formerly(peer, "a.psd")
+    whole = save("whole.png", detailed(1).convert("L"))
+    if by_sync:
+        peer.must("publish", whole, "--name", "whole")
+    else:
+        peer.save(whole.read_bytes(), name="whole.png")
+    assert [listing["id"] for listing in peer.catalogue()] == [former] * 2
+    peer.must("remove", "scans/a.psd")
+    assert [Path(name).stem for name, _ in listed(peer)] == ["whole"]
