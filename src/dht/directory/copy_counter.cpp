@@ -121,7 +121,7 @@ CopyCounter::Holders CopyCounter::describe(std::span<const PeerId> holders) cons
       ++described.lost;
     } else {
       described.full += row->condition.full && !row->condition.leaving ? 1 : 0;
-      described.unreachable += row->condition.unreachable && !is_silent(*row) ? 1 : 0;
+      described.not_serving += (row->condition.unreachable || row->is_refilling()) && !is_silent(*row) ? 1 : 0;
       described.share_a_machine = !machine || (described.share_a_machine && machine == row->info.machine);
       machine = row->info.machine;
     }
@@ -167,16 +167,16 @@ CopyCounter::Count CopyCounter::count(const std::vector<PeerInfo>& silent, std::
 }
 
 void CopyCounter::add_ranges(Count& count, Holders holders, size_t ranges, const std::optional<Makeup>& makeup) const {
-  // A newcomer never hears of peers that went before it came. But in a large network an unknown holder is more likely
-  // one whose news is late.
+  // A newcomer never hears of peers that went before it came, so an unknown holder counts as no copy. But in a large
+  // network its news may only be late, which must not make its range seem broken.
   const size_t dead = holders.lost + (peers_.count() < kLeastPeersForTeams ? holders.unknown : 0);
   const size_t copies = holders.listed - dead;
-  const size_t within_reach = copies - holders.unreachable;
+  const size_t serving = holders.listed - holders.lost - holders.unknown - holders.not_serving;
   const bool must_spare_a_machine =
       peers_.machine_count() >= kMachinesToSpareOne || (makeup && makeup->needs_two_machines);
-  count.fewest_copies = count.ranges == 0 ? within_reach : std::min(count.fewest_copies, within_reach);
+  count.fewest_copies = count.ranges == 0 ? serving : std::min(count.fewest_copies, serving);
   count.ranges += ranges;
-  count.short_ranges += within_reach < count.wanted_copies ? ranges : 0;
+  count.short_ranges += serving < count.wanted_copies ? ranges : 0;
   count.confined_ranges += holders.share_a_machine && must_spare_a_machine ? ranges : 0;
   // A route leaves out the holders that are filling, and those take writes too.
   if (copies < kMinCopies && (dead > 0 || peers_.count() < kMinCopies)) {

@@ -80,7 +80,8 @@ class CopyCounter final : TableWatcher {
     uint8_t lost = 0;
     uint8_t unknown = 0;
     uint8_t full = 0;
-    uint8_t unreachable = 0;
+    // They take writes, but are unreachable or refilling.
+    uint8_t not_serving = 0;
     bool share_a_machine = false;
 
     auto operator<=>(const Holders&) const = default;

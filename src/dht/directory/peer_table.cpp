@@ -29,9 +29,11 @@ enum Flag : uint8_t {
 
 // In the first byte of the tail.
 constexpr char kPartTime = 1;
+constexpr char kRefilling = 2;
 
-boost::intrusive_ptr<const FactTail> own_tail(bool is_part_time) {
-  return is_part_time ? new FactTail({&kPartTime, 1}) : nullptr;
+boost::intrusive_ptr<const FactTail> own_tail(bool is_part_time, bool is_refilling = false) {
+  const auto flags = static_cast<char>((is_part_time ? kPartTime : 0) | (is_refilling ? kRefilling : 0));
+  return flags != 0 ? new FactTail({&flags, 1}) : nullptr;
 }
 
 uint8_t flags_of(const PeerRow& row) {
@@ -78,6 +80,8 @@ std::optional<PeerRow> PeerRow::parse(std::string_view fact, uint32_t age_second
 }
 
 bool PeerRow::is_part_time() const { return tail && (tail->bytes.front() & kPartTime) != 0; }
+
+bool PeerRow::is_refilling() const { return tail && (tail->bytes.front() & kRefilling) != 0; }
 
 std::string PeerRow::fact() const {
   std::string out;
@@ -320,9 +324,20 @@ void PeerTable::declare_owing_records(bool owes) {
 }
 
 void PeerTable::declare_part_time(bool is_part_time) {
-  if (!client_only_ && find(self_.id)->is_part_time() != is_part_time) {
-    PeerRow own = *find(self_.id);
-    own.tail = own_tail(is_part_time);
+  if (!client_only_) {
+    declare_in_tail(is_part_time, find(self_.id)->is_refilling());
+  }
+}
+
+void PeerTable::declare_refilling(bool is_refilling) {
+  if (!client_only_) {
+    declare_in_tail(find(self_.id)->is_part_time(), is_refilling);
+  }
+}
+
+void PeerTable::declare_in_tail(bool is_part_time, bool is_refilling) {
+  if (PeerRow own = *find(self_.id); own.is_part_time() != is_part_time || own.is_refilling() != is_refilling) {
+    own.tail = own_tail(is_part_time, is_refilling);
     ++own.stamp;
     store(own);
   }

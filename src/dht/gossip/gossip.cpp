@@ -216,6 +216,10 @@ class Gossip::Engine {
     if (!news.ParseFromString(request.body)) {
       return;
     }
+    // Such a peer calls only the dead, so being called is all that can show it to be in touch.
+    if (links_->links_wanted() == 0) {
+      unanswered_since_.reset();
+    }
     Link passing;
     Link* lasting = links_->accept(request.from, news);
     Link& link = lasting != nullptr ? *lasting : passing;

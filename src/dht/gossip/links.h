@@ -100,6 +100,8 @@ class Links {
   bool is_parent(const Link& link) const { return is_kept(link) && ranks_before(link); }
   // Whether it may be only a stopgap, or lead to a newcomer, so that this peer does not rely on it.
   bool is_secondary(const Link& link) const { return goes_by_machine() && !(link.kept_since && fits(link)); }
+  // How many it would keep. The gateway of a large network's only machine keeps none.
+  size_t links_wanted() const;
 
  private:
   Time now() const { return runtime_.clock.now(); }
@@ -109,7 +111,6 @@ class Links {
   bool fits(const Link& link) const;
   bool is_on_errand(const Link& link) const;
   size_t other_peers() const;
-  size_t links_wanted() const;
   std::optional<transport::Contact> next_candidate(bool has_stopgaps);
   void rotate();
   void keep(std::optional<transport::Contact> contact, Link::Purpose purpose);

@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kConditionLingers = 5s;
 // With a quorum, a range is rid of a silent holder sooner than this.
 constexpr int kTicksToStall = 4;
+// Most fills after a restart end sooner, and need not be news.
+constexpr int kTicksOfLongFill = 3;
 // A peer's ranges mostly share their fate, and the other members look too.
 constexpr size_t kRangesInALook = 4;
 constexpr Duration kRestBetweenLooks = 1500ms;
@@ -51,6 +53,19 @@ void SelfCheck::tick() {
       replicas, [](const Replica& one) { return one.place() && !one.outdated() && one.me()->suspended; });
   context_.directory.declare(
       {.slow = is_suspended || now < slow_until_, .full = now < full_until_, .stalled = is_stalled() && is_news});
+  const bool refills = std::ranges::any_of(replicas, [this](const Replica& one) { return is_refilling(one); });
+  refilling_ticks_ = refills ? refilling_ticks_ + 1 : 0;
+  context_.directory.declare_refilling(refilling_ticks_ >= kTicksOfLongFill);
+}
+
+// Only a large network's routes keep a holder that is expected back.
+bool SelfCheck::is_refilling(const Replica& replica) const {
+  if (!context_.has_teams() || !replica.place() || replica.outdated() || replica.me()->role != Role::filling) {
+    return false;
+  }
+  const RouteTable& routes = context_.directory.routes();
+  const RouteRow* route = routes.find(replica.config().range.first);
+  return route != nullptr && std::ranges::count(routes.holders(*route), context_.self.id) > 0;
 }
 
 bool SelfCheck::is_stalled() const {

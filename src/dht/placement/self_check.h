@@ -6,8 +6,8 @@
 
 namespace mosaic::dht {
 
-// Tells the network, through this peer's row in the directory, when it is slow, full or stalled. So every peer can name
-// those in trouble, and nothing is sent while nothing changes.
+// Tells the network, through this peer's row in the directory, when it is slow, full, stalled or refilling. So every
+// peer can name those in trouble, and nothing is sent while nothing changes.
 //
 // What this peer alone misses may be the fault of one path, so a range is stalled only if its members agree.
 class SelfCheck {
@@ -35,6 +35,7 @@ class SelfCheck {
   };
 
   bool is_slow_in(const Replica& replica) const;
+  bool is_refilling(const Replica& replica) const;
   bool lacks_holders(const Replica& replica) const;
   bool seems_held_up(const Replica& replica) const;
   bool still_holds(const Finding& finding) const;
@@ -51,6 +52,7 @@ class SelfCheck {
   Time full_until_{};
   // In a row. Time that this peer spent stopped does not count.
   int held_up_ticks_ = 0;
+  int refilling_ticks_ = 0;
   std::vector<Finding> findings_;
   Time next_look_{};
   TaskScope tasks_;

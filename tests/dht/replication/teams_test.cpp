@@ -511,6 +511,56 @@ TEST(Teams, AllHearWithinFifteenSecondsThatARangeHasLostItsQuorum) {
   }
 }
 
+size_t copies_counted_by(const TestPeer* peer) { return CopyCounter(peer->dht().directory()).count().fewest_copies; }
+
+TEST(Teams, APeerThatStartsDuringAnOutageCountsNoDeadHolder) {
+  TestNetwork network(kPeers, kMachines);
+  for (size_t i = 5; i < kPeers; i += kMachines / 2) {
+    network.peers[i].kill();
+  }
+  network.world.run_for(25s);
+  const TestPeer& client = network.add_client();
+  network.world.run_for(2s);
+  ASSERT_LT(copies_counted_by(network.live().front()), kHolders);
+  EXPECT_EQ(copies_counted_by(&client), copies_counted_by(network.live().front()));
+}
+
+TEST(Teams, AHolderThatRefillsCountsAsNoCopy) {
+  TestNetwork network(kPeers, kMachines);
+  for (uint64_t key = 0; key < 400; ++key) {
+    ASSERT_TRUE(network.put(network.peers[0], Key{key}, std::string(50'000, '.')));
+  }
+  for (TestPeer* peer : network.holders(Key{})) {
+    peer->kill();
+    peer->options.repair_bytes_per_second = 500'000;
+    peer->options.balance = false;
+    peer->start();
+    network.settle();
+  }
+  TestPeer& holder = *network.holders(Key{}).back();
+  holder.kill();
+  holder.disk.entries.clear();
+  holder.start();
+  network.world.run_for(10s);
+  ASSERT_EQ(std::ranges::count(holder.dht().status().ranges, "filling", &RangeStatus::role), 1);
+  EXPECT_EQ(std::ranges::count(network.live(), kHolders, copies_counted_by), 0);
+  network.world.run_for(90s);
+  EXPECT_EQ(std::ranges::count(network.live(), kHolders, copies_counted_by), kPeers);
+}
+
+TEST(Teams, NoPeerOfTheLastMachineTakesItselfForCutOff) {
+  std::vector<std::string> machines(kPeers, "large");
+  machines.emplace_back("small");
+  TestNetwork network(machines);
+  network.peers.back().kill();
+  const auto silence_at = [](const TestPeer* peer) { return peer->dht().gossip().unanswered_for(); };
+  network.world.run_for(30s);
+  for (int second = 0; second < 120; ++second) {
+    network.world.run_for(1s);
+    ASSERT_LE(std::ranges::max(network.live() | std::views::transform(silence_at)) / 1s, 7) << second;
+  }
+}
+
 TEST(Teams, OneSlowNeighbourClosesNobodysDoor) {
   TestNetwork network(kPeers, kMachines);
   network.world.run_for(20s);

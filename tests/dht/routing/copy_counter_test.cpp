@@ -104,19 +104,21 @@ CopyCounter::Count count_afresh(const Directory& directory, const std::vector<Pe
   std::set<PeerId> named;
   directory.routes().rows().ascend({}, [&](const RouteRow& route) {
     size_t lost = 0;
+    size_t serving = 0;
     std::set<uint32_t> machines;
     for (const PeerId holder : directory.routes().holders(route)) {
       named.insert(holder);
       if (const PeerRow* row = directory.peers().find(holder); row != nullptr && is_lost(*row)) {
         ++lost;
       } else if (row != nullptr) {
+        ++serving;
         machines.insert(row->info.machine);
       }
     }
     const size_t copies = route.holder_count - lost;
     ++count.ranges;
-    count.fewest_copies = std::min(count.fewest_copies, copies);
-    count.short_ranges += copies < kHolders ? 1 : 0;
+    count.fewest_copies = std::min(count.fewest_copies, serving);
+    count.short_ranges += serving < kHolders ? 1 : 0;
     count.broken_ranges += copies < kMinCopies && lost > 0 ? 1 : 0;
     count.confined_ranges += machines.size() == 1 ? 1 : 0;
     return true;
