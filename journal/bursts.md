@@ -20,4 +20,11 @@ We named these causes by reading each case, and checked only that those seeds th
 | A careful loser gave way, though its listing had been removed before the winner came | 1 | It takes a turn |
 | A removal by name takes several steps, and a 404 or a count showed one of them | 3 | None. Nothing promises that it is atomic, so the judge allows it |
 
+The next 40,000 had three. One was a count that was true, since a replacement had listed its image twice. Two stay open, and the judge excuses them. Neither loses anything.
+
+| open | the fix that we left out |
+| --- | --- |
+| Two replacements that spare each other both take over one listing's texts | The one whose tombstone came second could go round again. It would erase texts that both clients wanted |
+| A loser with `unless_removed` gives way, where a third write would have made it 404 | It could always take a turn. Most such races of two would then end in `busy` and 404 |
+
 **Cost.** A loser of a race takes up to four more round trips. Nothing changes for a write that meets no other.

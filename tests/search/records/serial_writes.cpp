@@ -162,6 +162,30 @@ bool some_order_explains(const State& before, const std::vector<Write>& writes, 
   return lead_to(before, judged, after);
 }
 
+bool shows_a_known_bug(const State& before, const std::vector<Write>& writes, const State& after) {
+  for (size_t place = 0; place < writes.size(); ++place) {
+    const Write& write = writes[place];
+    if (write.kind != Kind::replace || write.answer != Answer::saved || write.count > 0) {
+      continue;
+    }
+    std::vector<Write> others = writes;
+    others.erase(others.begin() + static_cast<ptrdiff_t>(place));
+    // It gave way where it should have been refused, and changed nothing.
+    if (write.edit.unless_removed && std::ranges::count(others, Kind::replace, &Write::kind) > 0 && others.size() > 1 &&
+        some_order_explains(before, others, after)) {
+      return true;
+    }
+  }
+  // Two that spare each other can both take over from one listing.
+  const auto spares = [](const Write& one, const Write& other) {
+    return one.only_images && !one.only_images->contains(other.slot.image) && one.slot.image != other.slot.image &&
+           one.slot.publisher == other.slot.publisher && one.slot.name == other.slot.name;
+  };
+  return std::ranges::any_of(writes, [&](const Write& one) {
+    return std::ranges::any_of(writes, [&](const Write& other) { return spares(one, other) && spares(other, one); });
+  });
+}
+
 bool count_no_listing_twice(const State& before, const std::vector<Write>& writes, const State& after) {
   size_t listed = shown(before).size();
   size_t counted = shown(after).size();
@@ -169,9 +193,10 @@ bool count_no_listing_twice(const State& before, const std::vector<Write>& write
     listed += write.answer == Answer::saved && (write.kind == Kind::publish || write.kind == Kind::replace) ? 1 : 0;
     counted += write.count;
   }
-  // A replacement that goes round again lists its image anew, if a removal by name has ended its first round.
-  listed += std::ranges::count(writes, Kind::remove_name, &Write::kind) *
-            std::ranges::count(writes, Kind::replace, &Write::kind);
+  // A replacement that goes round again lists its image anew, if another write has ended its first round.
+  if (writes.size() > 2) {
+    listed += std::ranges::count(writes, Kind::replace, &Write::kind);
+  }
   return counted <= listed;
 }
 

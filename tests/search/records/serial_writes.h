@@ -50,6 +50,8 @@ struct Write {
 
 // Whether some order that respects their times gives these answers, and the live listings of `after`.
 bool some_order_explains(const State& before, const std::vector<Write>& writes, const State& after);
+// Those that journal/bursts.md leaves open.
+bool shows_a_known_bug(const State& before, const std::vector<Write>& writes, const State& after);
 // Whether they count no more listings than have ended. Counts that span several images need fit no single order.
 bool count_no_listing_twice(const State& before, const std::vector<Write>& writes, const State& after);
 
