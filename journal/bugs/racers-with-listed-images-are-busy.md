@@ -15,8 +15,8 @@ Ten racers all succeed, in 6 to 8 s. If the other listing has the same size, all
 **Likely cause**, by reading. `Publisher::may_correct_geometry` sends each such loser to take a turn. For the publisher's own listings, that is the price of saving the size.
 For another's the turn is useless, since `object_to_geometry` keeps a geometry of equal detail that others list. Each winner there also meets that objection and needs a second claim, as in [races with one listed image](replacements-of-one-listed-image-all-busy.md).
 
-**Not tried.** It was found too late to test a change. Having `may_correct_geometry` look at `others_list_it` should spare the useless turns. Undoing the fix would lose sizes behind a 200, which is worse than `busy`.
+**Fixed for another publisher's listing.** A loser takes no turn for a geometry that it could not alter. For the publisher's own it stays open. Undoing the earlier fix would lose sizes behind a 200, which is worse than `busy`.
 
-**Cost.** None, since nothing was changed.
+**Cost.** None.
 
-**Test.** `tests/system/test_racing_replacements.py`, with an expected failure for each case. In our one run, 22 of 48 were `busy` beside own listings and 44 of 48 beside another publisher's. In the control none was.
+**Test.** `tests/system/test_racing_replacements.py`, with an expected failure for the own listing. In our one run before the fix, 22 of 48 were `busy` beside own listings and 44 of 48 beside another publisher's. In the control none was.

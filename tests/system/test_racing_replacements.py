@@ -110,7 +110,7 @@ BUSY = open_bug("racers-with-listed-images-are-busy", sometimes=True)
     ("by_a_stranger", "listed_size"),
     [
         pytest.param(False, LARGE, id="own_listing", marks=BUSY),
-        pytest.param(True, LARGE, id="anothers_listing", marks=BUSY),
+        pytest.param(True, LARGE, id="anothers_listing"),
         pytest.param(True, SMALL, id="control_same_size"),
     ],
 )

@@ -248,6 +248,9 @@ NewListing PublishJob::listing(dht::Version version) const {
   const bool would_revive = is_new || !(needs_live_listing(*this) || edit.unless_removed);
   const std::string shown = now.thumbnail_withdrawn ? "" : thumbnail(*this);
   const bool keeps_thumbnail = !shown.empty() && shown != record.thumbnail;
+  // That try may have been stored and ended since, and the write must not take effect twice.
+  const bool was_cut_short = cut_short_at > saved_at;
+  const bool undoes_no_ending = edit.unless_removed || was_cut_short;
   return {.label = now,
           .thumbnail = shown,
           .stamp = stamp,
@@ -257,9 +260,10 @@ NewListing PublishJob::listing(dht::Version version) const {
           .origin = stored.origin,
           .keeps_geometry = keeps_geometry,
           .completes = completes,
-          .unless_removed = edit.unless_removed,
-          .unless_removed_after = edit.unless_removed_after,
-          .first_intent = edit.unless_removed ? first_intent : dht::Version::none,
+          .unless_removed = undoes_no_ending,
+          .unless_removed_after =
+              was_cut_short && !edit.unless_removed ? Rank{cut_short_stamp, cut_short_at} : edit.unless_removed_after,
+          .first_intent = undoes_no_ending ? first_intent : dht::Version::none,
           .frees_shared_thumbnail = stored_thumbnail.frees_shared,
           .inherited = inherited(*this),
           .inherited_withdrawal = inherits_withdrawal(*this),

@@ -44,6 +44,7 @@ struct PublishJob {
   // Of its latest try that was saved, and of the latest whose epoch ended before it was.
   dht::Version saved_at = dht::Version::none;
   dht::Version cut_short_at = dht::Version::none;
+  Stamp cut_short_stamp = Stamp::none;
   // The tombstone of a removal that has overtaken its listing.
   dht::Batch ended_by;
   // What the catalogue is to say of its latest try.

@@ -327,7 +327,10 @@ Task<Outcome<dht::Version>> Publisher::save_record(PublishJob* job) {
     if (result.status == Status::busy) {
       co_return not_saved("the image's record");
     }
-    job->cut_short_at = result.status == Status::epoch_over ? *version : job->cut_short_at;
+    if (result.status == Status::epoch_over) {
+      job->cut_short_at = *version;
+      job->cut_short_stamp = job->stamp;
+    }
     if (!result.refusals.empty()) {
       Objection objection = Objection::parse(result.refusals.front().reason);
       if (objection.kind == Objection::Kind::in_lasting_debt && co_await try_ranges(job)) {

@@ -50,8 +50,20 @@ class Bursts : public testing::TestWithParam<uint64_t> {
     const serial::State before = std::exchange(state_, look());
     EXPECT_TRUE(some_order_explains(before, writes, state_) || shows_a_known_bug(before, writes, state_))
         << describe(before, writes, state_);
-    EXPECT_TRUE(count_no_listing_twice(before, writes, state_)) << describe(before, writes, state_);
+    EXPECT_TRUE(may_lose_receipts_ || count_no_listing_twice(before, writes, state_))
+        << describe(before, writes, state_);
     return true;
+  }
+
+  // Some time into the next burst, an image's first holder is cut off for long enough to be replaced.
+  Task<> depose_a_first_holder() {
+    may_lose_receipts_ = true;
+    const Address cut = world.host(network.holders_of(id_of(images_.at(random.below(2)))).front()).address();
+    co_await Sleep(world.clock(), random.between({}, 600ms));
+    world.fabric().set_filter(
+        [cut](Address from, Address to, std::string_view) { return (from == cut) == (to == cut); });
+    co_await Sleep(world.clock(), 6s);
+    world.fabric().set_filter([](Address, Address, std::string_view) { return true; });
   }
 
   // Removes or replaces one name. No write from before may then change it.
@@ -228,6 +240,8 @@ class Bursts : public testing::TestWithParam<uint64_t> {
   serial::State state_;
   uint32_t family_ = 0;
   size_t writes_ = 0;
+  // See journal/bugs/racing-removals-both-count.md.
+  bool may_lose_receipts_ = false;
 };
 
 TEST_P(Bursts, EndAsSomeOrderOfTheirWritesWould) {
@@ -250,6 +264,21 @@ TEST_P(Bursts, ThatAreCutShortOverrideNoLaterWrite) {
     while (race(0.3)) {
     }
     expect_a_later_write_to_stand();
+  }
+}
+
+TEST_P(Bursts, EndAsSomeOrderWouldWhileAFirstHolderIsDeposed) {
+  for (int family = 0; family < 15; ++family) {
+    do {
+      begin_family();
+    } while (!race());
+    TaskScope fault;
+    fault.spawn(depose_a_first_holder());
+    const bool was_judged = race();
+    world.run_for(RecordNetwork::kTidyTime);
+    if (!was_judged) {
+      expect_a_later_write_to_stand();
+    }
   }
 }
 

@@ -42,6 +42,26 @@ class StaleHolder : public testing::Test {
     EXPECT_TRUE(world.run_until([&] { return published.has_value(); }));
     return published.value();
   }
+  // All holders have the publish, and its coordinator goes on only after another write.
+  void die_with_a_write(const std::function<void(size_t peer)>& meanwhile) {
+    ASSERT_TRUE(network.publish(kOurs, image, {.name = "a", .title = "old"}));
+    const std::vector<size_t> holders = network.holders_of(id);
+    const dht::Version old = network.stored_at(first, id).listings.at(0).version;
+    std::optional<Outcome<ImageId>> published;
+    TaskScope scope;
+    scope.spawn(RecordNetwork::keep_result(
+        network.node(kOurs).publisher().publish(image, {.name = "a", .title = "first"}, network.in(30s, kOurs)),
+        &published));
+    ASSERT_TRUE(world.run_until([&] {
+      return std::ranges::all_of(
+          holders, [&](size_t holder) { return network.stored_at(holder, id).listings.at(0).version > old; });
+    }));
+    world.host(kOurs).clock().pause();
+    network.crash(first);
+    meanwhile(holders.back());
+    world.host(kOurs).clock().resume();
+    ASSERT_TRUE(world.run_until([&] { return published.has_value(); }));
+  }
   Label stored_label() { return *layout::parse_label(network.stored_at(first, id).listings.at(0).encoded_label); }
 
   transport::Cipher cipher{transport::NetworkSecret{}};
@@ -184,24 +204,13 @@ TEST_F(StaleHolder, TakesNoWriteTwice) {
 }
 
 TEST_F(StaleHolder, DiesWithAWriteThatIsThenNotMadeAgainOverALaterEdit) {
-  ASSERT_TRUE(network.publish(kOurs, image, {.name = "a", .title = "old"}));
-  const std::vector<size_t> holders = network.holders_of(id);
-  const dht::Version old = network.stored_at(first, id).listings.at(0).version;
-  std::optional<Outcome<ImageId>> published;
-  TaskScope scope;
-  scope.spawn(RecordNetwork::keep_result(
-      network.node(kOurs).publisher().publish(image, {.name = "a", .title = "first"}, network.in(30s, kOurs)),
-      &published));
-  ASSERT_TRUE(world.run_until([&] {
-    return std::ranges::all_of(
-        holders, [&](size_t holder) { return network.stored_at(holder, id).listings.at(0).version > old; });
-  }));
-  world.host(kOurs).clock().pause();
-  network.crash(first);
-  ASSERT_TRUE(network.publish(holders.back(), image, {.name = "a", .title = "second"}));
-  world.host(kOurs).clock().resume();
-  ASSERT_TRUE(world.run_until([&] { return published.has_value(); }));
+  die_with_a_write([&](size_t peer) { EXPECT_TRUE(network.publish(peer, image, {.name = "a", .title = "second"})); });
   EXPECT_EQ(network.read(id).listings.at(0).label.title, "second");
+}
+
+TEST_F(StaleHolder, DiesWithAWriteThatIsThenNotMadeAgainAfterARemoval) {
+  die_with_a_write([&](size_t peer) { EXPECT_TRUE(network.remove(peer, id)); });
+  EXPECT_FALSE(network.read(id).live());
 }
 
 TEST_F(StaleHolder, UndoesNoAcknowledgedReplacementWithAnEditThatOnlyItHas) {
