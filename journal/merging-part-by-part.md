@@ -23,7 +23,14 @@ Giving the stamp 0 only in rebuilt ranges would save that round trip. But a sync
 
 **`seen` and `version=` compare ranks,** and a merged text does not change the winner's. Such a listing therefore shows a digest of its parts in place of its signed version.
 
+**A sync gives every text of a `lost` listing,** since a peer of 0.5.0 would erase them otherwise. That still overrode the other side's edits. So a careful publish that only repeats what the catalogue has keeps those stamps.
+
 **Our first version counted a raised stamp as a restored listing.** A restore of an overtaken tombstone, which changes nothing that anyone can see, then reported that the network had lacked something. `OvertakenWrite.*` caught it.
+
+## Checks
+
+The simulator's forks had only publishes and removals, and now have [edits, withdrawals and replacements](../docs/simulator.md#wide-runs). With one storm each, seeds 900001 to 900040 of `--wide texts fork` and 901001 to 901300 of `--wide texts edits abandoning fork backup` all passed.
+A first version also required a replacement to end a listing that only the other side had, and found [an open bug](bugs/replacement-misses-the-other-side.md) in 1 of 30 seeds.
 
 ## What remains
 

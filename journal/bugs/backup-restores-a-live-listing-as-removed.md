@@ -11,8 +11,8 @@ But an edit keeps `published`, and by that rank the tombstone wins a merge.
 **Fix.** `statement_to_merge` counts such a listing as published just after the tombstone. The export uses it, and so does the holder that merges:
 otherwise a backup's raised copy would override a later edit that the network still stores with the low rank.
 It holds only within one era, since an overruled holder's tombstone has a low version however late it was written.
-So a listing that outlives a removal, and is edited again after a `recover` of its range, still loses a merge.
+So at first a listing that outlived a removal, and was edited again after a `recover` of its range, still lost a merge. The first holder now hands the raised rank to that edit.
 
 **Cost.** One or two more lookups for each listing that is exported or merged.
 
-**Test.** `Backup.KeepsAListingWhoseEditHasOutlivedARemoval`.
+**Tests.** `Backup.KeepsAListing*`.

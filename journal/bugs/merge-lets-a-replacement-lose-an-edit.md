@@ -23,6 +23,7 @@ A merge of the new listing dropped its tombstones and `inherited`, to the same e
 
 **Fix.** A carried tombstone says so, and a merge ranks it against the edit itself. A merged listing keeps `inherited`, and a bit for each part that was ever edited.
 `catch_up` counts those parts as edited by the merge. Where the tombstones are gone, it finds the old listing by ranks.
+An edit whose stamp was below the tombstone's still lost at first. So the tombstone also notes the latest stamp that its replacement had read, and an edit need only pass that. `catch_up` then finds it by the [stamps of its parts](../merging-part-by-part.md).
 
 | other option | why not |
 | --- | --- |
@@ -33,6 +34,6 @@ A merge of the new listing dropped its tombstones and `inherited`, to the same e
 **Cost.** Up to 5 bytes in a catalogue's entry, and 3 in a carried tombstone. Peers of version 0.5.0 drop the fields, and merge as before.
 
 **Not covered.** The bits do not say when a text was edited. So if a replacement has several old listings, a text that was edited long before can win over another listing's.
-An edit whose stamp is below the tombstone's still loses, if a merge compares the two. `tests/models/absorbing.py` has no `busy` replacements. We did not trace why the removal in the first run left the catalogue's entry.
+`tests/models/absorbing.py` has no `busy` replacements. We did not trace why the removal in the first run left the catalogue's entry.
 
-**Tests.** `UnfinishedReplacement.*`.
+**Tests.** `UnfinishedReplacement.*`, `EditWithAnEarlierStamp.*`.

@@ -65,8 +65,22 @@ LooseStatement combine(LooseStatement later, const LooseStatement& earlier) {
   return later;
 }
 
+// Then it came after the replacement had read the listing, whatever their calendars said.
+bool has_outlived(const LooseStatement& edit, const LooseStatement& tombstone) {
+  const Stamp read_until{tombstone.statement.read_until()};
+  return edit.is_listing() && tombstone.statement.carried() && read_until != Stamp::none &&
+         edit.rank().stamp > read_until && edit.rank().version > tombstone.rank().version;
+}
+
 // Of one entry name. False if a listing is in doubt.
 bool merge_into(LooseStatement& kept, const LooseStatement& offered) {
+  if (has_outlived(offered, kept)) {
+    kept = offered;
+    return true;
+  }
+  if (has_outlived(kept, offered)) {
+    return true;
+  }
   const bool are_listings = kept.is_listing() && offered.is_listing();
   // An edit outlives a replacement that was not carried through, so that the next one can take it over.
   const bool edits_count = are_listings || kept.statement.carried() || offered.statement.carried();

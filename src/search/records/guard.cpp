@@ -4,6 +4,7 @@
 #include <map>
 
 #include "search/records/catalogue_entry.h"
+#include "search/records/outlived_removal.h"
 #include "search/records/records.pb.h"
 #include "search/records/statement.h"
 #include "search/records/stored_record.h"
@@ -43,6 +44,11 @@ Objection hand_over(storage::DiskStore& store, const StoredRecord& record, const
       .listing = record.as_own(store, *stored),
       .thumbnail = {record.read_thumbnail(store, *stored), is_shared,
                     is_unused || (is_shared && std::ranges::count_if(record.listings, shows_shared) == 1)}};
+  // Once an edit has a later era than a removal that the listing has outlived, nothing else would tell.
+  const std::string name = stored->entry_name(record.id);
+  if (const auto statement = statement_to_merge(store, {record.id.key, name, stored->version, stored->statement})) {
+    objection.listing.published = published_rank_of(*statement, stored->version);
+  }
   // A listing of 0.4.0 does not say why its picture has no thumbnail.
   objection.listing.label.thumbnail_withdrawn |=
       !stored->thumbnail && objection.thumbnail.bytes.empty() && record.summary && record.summary->keypoint_count > 0;

@@ -277,7 +277,8 @@ dht::Batch ListingWriter::tombstones_of(const PublishJob& job) const {
   Namesakes ended = job.replaced;
   ended.versions.insert(job.replaced_earlier.versions.begin(), job.replaced_earlier.versions.end());
   ended.beneath.insert(job.replaced_earlier.beneath.begin(), job.replaced_earlier.beneath.end());
-  dht::Batch tombstones = names_.first_tombstones(job.edit.name, ended, {.stamp = job.stamp, .carried = true});
+  dht::Batch tombstones = names_.first_tombstones(
+      job.edit.name, ended, {.stamp = job.stamp, .carried = true, .read_until = job.legacy.latest_stamp});
   size_t count = ended.versions.size();
   for (const dht::Entry& kept : job.kept_tombstones()) {
     const std::optional<layout::ParsedName> name = layout::parse_name(kept);

@@ -101,8 +101,10 @@ std::map<ImageId, dht::Version> catch_up(ImageId id, std::map<ImageId, OwnListin
   // A merge has dropped its tombstones, so only ranks tell which of those that it replaced were edited since.
   if (successor.replaces.empty() && successor.inherited.any()) {
     for (auto& [old_id, old] : listings) {
+      const bool is_later =
+          successor.published < old.rank || latest_of(old.part_stamps, successor.part_stamps) != successor.part_stamps;
       if (std::ranges::count(successor.replaced_keys, static_cast<uint64_t>(old_id.key)) > 0 &&
-          old.published < successor.published && successor.published < old.rank && old.edits != Edits()) {
+          old.published < successor.published && is_later && old.edits != Edits()) {
         predecessors.emplace(old_id, dht::Version::none);
         take_over_edits(successor, old, dht::Version::none);
       }

@@ -280,19 +280,23 @@ NewListing PublishJob::listing(dht::Version version) const {
 void PublishJob::stamp_parts(NewListing& listing) const {
   PartStamps stamps = latest_of(least_part_stamps, latest_of(stored.part_stamps, lost.part_stamps));
   const Label& before = lost.version > stored.version ? lost.label : stored.label;
+  // A sync repeats all parts of a lost listing, without meaning to override anything.
+  const bool puts_back = edit.unless_removed && lost.version > stored.version;
   for (size_t i = 0; i < Label::kTexts.size(); ++i) {
-    if (!edit.left_out()[i]) {
+    const bool has_changed = listing.label.*Label::kTexts.at(i) != before.*Label::kTexts.at(i);
+    if (!edit.left_out()[i] && (has_changed || !puts_back)) {
       stamps.at(i) = listing.stamp;
-    } else if (const auto text = Label::kTexts.at(i); listing.label.*text != before.*text) {
+    } else if (has_changed) {
       stamps.at(i) = std::max(just_after(stamps.at(i)), legacy.part_stamps.at(i));
     }
   }
   const bool is_withdrawn = listing.label.thumbnail_withdrawn;
-  if (stored.version == dht::Version::none && !edit.withdraws_thumbnail && !is_withdrawn) {
+  const bool decides_withdrawal =
+      is_withdrawn != before.thumbnail_withdrawn || (edit.withdraws_thumbnail && !puts_back);
+  if (stored.version == dht::Version::none && !decides_withdrawal) {
     listing.withdrawal_stamp = std::min(stamps.at(kThumbnailPart), listing.stamp);
   }
-  if (edit.withdraws_thumbnail || is_withdrawn != before.thumbnail_withdrawn ||
-      (!record.thumbnail.empty() && !is_withdrawn)) {
+  if (decides_withdrawal || (!record.thumbnail.empty() && !is_withdrawn)) {
     stamps.at(kThumbnailPart) = listing.stamp;
   }
   listing.part_stamps = stamps;

@@ -167,6 +167,7 @@ wire::Statement portable(const wire::Statement& statement, dht::Version stored_a
   *kept.mutable_part_ages() = statement.part_ages();
   *kept.mutable_lenders() = statement.lenders();
   kept.set_carried(statement.carried());
+  kept.set_read_until(statement.read_until());
   if (statement.beneath().thumbnail_withdrawn()) {
     kept.mutable_beneath()->set_thumbnail_withdrawn(true);
   }
@@ -236,6 +237,7 @@ void add_tombstone(dht::Batch& batch, const PublisherKey& key, ImageId id, dht::
   statement.set_stamp(static_cast<uint64_t>(tombstone.stamp));
   statement.set_claim(static_cast<uint64_t>(tombstone.claim));
   statement.set_carried(tombstone.carried);
+  statement.set_read_until(static_cast<uint64_t>(tombstone.read_until));
   if (tombstone.only_after) {
     *statement.mutable_only_after() = encode_rank(*tombstone.only_after);
   }

@@ -81,6 +81,8 @@ struct NewTombstone {
   std::optional<Reading> reading;
   // It travels with the listing that replaces the one that it ends.
   bool carried = false;
+  // With that: the latest stamp that its replacement had read.
+  Stamp read_until = Stamp::none;
   // It is refused if that is outdated.
   std::optional<Beneath> beneath;
 };

@@ -208,8 +208,7 @@ TEST(Backup, HasEveryImageOnceThoughNoPeerHoldsAWholePart) {
   EXPECT_EQ(backed_up, published);
 }
 
-TEST(Backup, KeepsAListingWhoseEditHasOutlivedARemoval) {
-  BackedUpNetwork old;
+void let_an_edit_outlive_a_removal(BackedUpNetwork& old) {
   const ImageId id = id_of(picture(1));
   old.add(1, {.name = "a"});
   old.world.run_for(1s);
@@ -224,7 +223,30 @@ TEST(Backup, KeepsAListingWhoseEditHasOutlivedARemoval) {
   }
   old.world.run_for(RecordNetwork::kTidyTime);
   ASSERT_EQ(old.texts(1), Texts{"a=edited"});
+}
 
+TEST(Backup, KeepsAListingThatHasOutlivedARemovalAndIsEditedAfterARecovery) {
+  BackedUpNetwork old(1, 6);
+  let_an_edit_outlive_a_removal(old);
+  const ImageId id = id_of(picture(1));
+  std::set<size_t> dead;
+  for (size_t peer = 0; peer < RecordNetwork::kHolders + 2 + 6; ++peer) {
+    if (old.node(peer).dht().holding(id.key) && peer != old.holders_of(id).front()) {
+      dead.insert(peer);
+    }
+  }
+  old.kill(dead);
+  old.recover_without(dead);
+  old.world.run_for(3min);
+  old.edit(1, {.name = "a", .title = "later"});
+  BackedUpNetwork fresh(2);
+  fresh.restore(old.back_up());
+  EXPECT_EQ(fresh.texts(1), Texts{"a=later"});
+}
+
+TEST(Backup, KeepsAListingWhoseEditHasOutlivedARemoval) {
+  BackedUpNetwork old;
+  let_an_edit_outlive_a_removal(old);
   Backup backup = old.back_up();
   for (const uint64_t seed : {2, 3}) {
     BackedUpNetwork fresh(seed);

@@ -74,6 +74,31 @@ TEST_F(Forks, APublishWithoutTextsErasesNothingThatOnlyTheOtherSideHas) {
   EXPECT_EQ(other.thumbnail(2), "");
 }
 
+// As a sync does, which repeats what the catalogue shows.
+TEST_F(Forks, PuttingBackALostListingUndoesNoEdit) {
+  then(one).add(2, {.name = "b", .title = "old", .withdraws_thumbnail = true});
+  Backup catalogue = one.back_up();
+  std::erase_if(catalogue,
+                [](const CopiedItem& item) { return (*item.entries.begin()).name[0] != layout::kCatalogueKind; });
+  other.restore(catalogue);
+  then(one).add(2, {.name = "b", .title = "new", .url = "u", .withdraws_thumbnail = false});
+  then(other).add(
+      2,
+      {.name = "b", .title = "old", .url = "", .rights = "CC0", .withdraws_thumbnail = true, .unless_removed = true});
+  other.restore(one.back_up());
+  EXPECT_EQ(own_listing(other, 2).label, Label("b", "new", "u", "CC0"));
+  EXPECT_EQ(other.thumbnail(2), "thumbnail");
+}
+
+// An open bug: journal/bugs/removal-loses-to-a-fast-calendar.md
+TEST_F(Forks, ARemovalEndsAListingFromAFastCalendarThatItNeverSaw) {
+  one.world.host(kOurs).clock().set_calendar_error(1h);
+  then(one).add(2, {.name = "b"});
+  then(other).end(2);
+  other.restore(one.back_up());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(other.texts(2), Texts()), "b=");
+}
+
 TEST_F(Forks, AnEditUndoesNoReturnOfTheThumbnail) {
   then(one).edit(1, {.name = "a", .withdraws_thumbnail = true});
   expect_after_merging({"a=old"}, "");

@@ -18,11 +18,13 @@ class UnfinishedReplacement : public testing::Test {
       ++rescan;
     }
     network.add(kOld, {.name = "a", .title = "wrong", .url = "kept"});
+    network.world.host(kOurs).clock().set_calendar_error(replacers_calendar_error);
     const ImageId id = id_of(picture(rescan));
     const auto is_awaited = [this, id] { return !network.stored_at(network.holders_of(id)[0], id).has_live_listing(); };
     Publisher& publisher = network.node(kOurs).publisher();
     ASSERT_FALSE(network.world.run(publisher.replace(picture(rescan), {.name = "a"}, {network.soon(), is_awaited})));
     network.world.run_for(10ms);
+    network.world.host(kOurs).clock().set_calendar_error({});
     network.edit(kOld, {.name = "a", .title = "corrected"});
   }
 
@@ -50,7 +52,26 @@ class UnfinishedReplacement : public testing::Test {
 
   BackedUpNetwork network{1, 17};
   uint32_t rescan = kOld + 1;
+  Duration replacers_calendar_error{};
 };
+
+class EditWithAnEarlierStamp : public UnfinishedReplacement {
+ protected:
+  EditWithAnEarlierStamp() { replacers_calendar_error = 1h; }
+};
+
+TEST_F(EditWithAnEarlierStamp, OutlivesTheCarriedTombstoneInEitherOrder) {
+  const ImageId id = id_of(picture(rescan));
+  Backup backup = network.back_up();
+  backup.emplace_back().entries =
+      dht::Batch::parse(network.stored_at(network.holders_of(id)[0], id).listings.at(0).replaces).value();
+  for (const uint64_t seed : {2, 3}) {
+    BackedUpNetwork fresh(seed);
+    fresh.restore(backup);
+    expect_repeat_to_keep_the_edit(fresh);
+    std::ranges::reverse(backup);
+  }
+}
 
 TEST_F(UnfinishedReplacement, KeepsAnEditWhoseRecordWasLostAndMergedBack) {
   lose_old_record_and_merge_it_back();
