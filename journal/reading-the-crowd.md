@@ -19,7 +19,7 @@ It happens when nothing else is left to do, and at least four images were read. 
 ## What it leaves out
 
 Copies must fill a quarter of the lookups. Otherwise every bare query with a famous logo would follow it to the limit, and be `partial` for good.
-So among many images that share less than that, the best can still be missed once there are `k` copies.
+So among many copies that share less than that, the best was missed, until [smaller crowds were followed too](bugs/copies-of-a-small-part-hid-the-best.md).
 Pictures that are no copies must fill nine tenths, since forms and frames fill most, and a copy shows in the rest. Neither share was tuned.
 
 ## Measurements

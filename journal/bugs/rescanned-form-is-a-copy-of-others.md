@@ -75,3 +75,31 @@ For stands and shots the new signs did no better than a refit of the old ones, i
 For shots we had no real photographs of flat things, which would bear its cost.
 
 **What we learnt.** The 4.5% above holds for one style of form, and another gives 15%. A next attempt needs real filled forms of many kinds, and should hold out whole kinds, not seeds.
+
+## Real forms with whole kinds held out, not kept
+
+**Data.** We took 22 photographs of one form that was filled by hand (`adecost4/ocr-thesis-handwritten-forms`), and the 57 scans of FUNSD that have 20 inliers with another (`mavillot/FUNSD-Information-Extraction`).
+Six answer sheets are from `Udayraj123/OMRChecker`, and 18 typed samples of invoices and tax forms from `Azure-Samples/cognitive-services-REST-api-samples`. Two files count as two pictures, which we checked by eye for some only.
+Each was compared with its rivals as it is and after eight edits, among them a rescan, a label and a watermark.
+
+**Method.** A further verdict, on pairs that are copies today, saw all the signs and the spread. It was fitted ten times, each without one kind, and judged that kind.
+One is a weighted sum, as we could ship. The other is a forest of 100 trees, to see what more the signs hold. Both were set to lose one true copy in 200 in cross-validation.
+
+| held out | rival pairs | false copies | with the sum | with the forest | true pairs | copies | with the sum | with the forest |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| filled by hand | 4,158 | 0 | 0 | 0 | 176 | 172 | 172 | 172 |
+| FUNSD | 711 | 6 | 6 | 4 | 456 | 358 | 350 | 358 |
+| answer sheets with many marks | 54 | 0 | 0 | 0 | 24 | 23 | 23 | 23 |
+| answer sheets with few | 54 | 11 | 4 | 4 | 24 | 19 | 19 | 19 |
+| invoices | 378 | 16 | 10 | 12 | 56 | 41 | 41 | 41 |
+| tax form W-8BEN | 180 | 23 | 16 | 1 | 40 | 15 | 14 | 14 |
+| tax form W-9 | 270 | **113** | 77 | 76 | 48 | 31 | 31 | 31 |
+| drawn forms | 2,520 | 13 | 6 | 6 | 560 | 418 | 409 | 417 |
+| drawn stands | 2,520 | 115 | 98 | 110 | 560 | 502 | 501 | 502 |
+| 150 photographs | | | | | 1,200 | 1,195 | 1,188 | 1,175 |
+| all | 10,845 | 297 | 217 | 213 | 3,144 | 2,774 | 2,748 | 2,752 |
+
+**Why not.** Over 70% of the false copies stay, and recall falls. Set to lose no true copy in cross-validation, the sum left 285 false ones and still lost 8 true ones. The forest left 278 and lost 2.
+
+**What we learnt.** Large handwriting was told apart already. The errors lie in dense print with small typed entries, where 42% of one form's pairs are copies. Two of those look much like a rescan by these signs, and
+21 false copies even outscored the true one. The set is small, but we would next try features that record the entries, and no further fit.

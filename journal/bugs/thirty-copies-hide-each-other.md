@@ -17,6 +17,8 @@ Each that proves a copy earns eight more a reading, and each withheld one two. W
 That is reasoned, and was not shown. Among 100 other images on four real peers, all 30 were found with scores of 0.62 and 0.58. With more noise, three alone were no copies either.
 A later try in the simulator did not show it either. It had ten levels of noise from 17 to 40, each with 3, 10, 30 and 300 copies. Down to scores of 0.65 every place was filled.
 At 0.61 it found 1 of 3 and 3 of 10, and 30 copies filled all ten places. Beyond that it found none, even of three, which are too few to hide each other.
+Nor did a try on three real peers, with 1, 8, 30 and 100 copies. Bare ones were all found up to a noise of 20, and those with keypoints up to 26.
+At 29 it found 28 of 30 lone copies with keypoints and 83 of a crowd of 100, and at 30 it found 10 and 43. So a crowd fades where a lone copy does. Thousands of copies were not tried.
 
 **Cost.** Up to two more records and one more round trip, for a picture with a common texture. A query of random descriptors still reads no record.
 

@@ -10,7 +10,7 @@ import pytest
 from mosaic_client import Client
 
 from .images import clustered, descriptors, one_changed
-from .marks import require, takes_minutes
+from .marks import open_bug, require, takes_minutes
 from .peers import TOKEN, calm_down, command, complete, is_calm, patiently, statuses, stop, sure, wait_until_ready
 from .pictures import detailed, encoded
 from .timing import each, until
@@ -42,9 +42,6 @@ def test_all_listings_of_a_crowded_image_can_be_read(site):
 
 
 def test_30_copies_do_not_hide_each_other(site):
-    def edited(rows, seed):
-        return (rows + np.random.default_rng([3, seed]).normal(0, 15, rows.shape)).clip(0, 255).astype(np.uint8)
-
     def copies(original, **options):
         answer = complete(lambda: peers[1].search(original, k=100, **options))
         return {result["id"] for result in answer["results"] if result["match"] == "copy"}
@@ -52,7 +49,7 @@ def test_30_copies_do_not_hide_each_other(site):
     peers = site.found(4)
     for seed in range(5):
         original = descriptors(seed, 300)
-        ids = set(each(peers[0].save, [edited(original, 1000 * seed + n) for n in range(30)]))
+        ids = set(each(peers[0].save, [blurred(original, 15, 1000 * seed + n) for n in range(30)]))
         require(ids <= copies(original, exhaustive=True), "not all are copies by the system's own verdict")
         assert ids <= copies(original)
 
@@ -113,3 +110,51 @@ def test_300_excluded_images_with_one_logo_leave_answers_complete(site):
         answer = sure(partial(peer.search, query, exclude_publisher=me, deadline_ms=30000))
         assert answer["results"][0]["id"] == theirs
         assert not answer["partial"]
+
+
+# Images that share a small part of the query hide no better copy of that part.
+
+
+def blurred(rows, noise, seed):
+    return (rows + np.random.default_rng([3, seed]).normal(0, noise, rows.shape)).clip(0, 255).astype(np.uint8)
+
+
+@pytest.mark.parametrize(("shared", "others", "noise"), [(50, 60, 0), (25, 60, 0), (50, 300, 2)])
+def test_weaker_copies_of_a_small_part_do_not_hide_the_best(site, shared, others, noise):
+    peers, query = site.found(4), descriptors(1, 300)
+    part = query[:: 300 // shared]
+    weaker = [np.concatenate([blurred(part, noise, n), descriptors(100 + n, 300 - shared)]) for n in range(others)]
+    each(peers[0].save, weaker)
+    best = peers[0].save(blurred(part, 5, others))
+    require(complete(lambda: peers[1].search(part, k=1, deadline_ms=30000))["results"][0]["id"] == best, "not indexed")
+    for k in (1, 10):
+        assert complete(partial(peers[1].search, query, k=k, deadline_ms=30000))["results"][0]["id"] == best
+
+
+@open_bug("copies-of-a-small-part-hid-the-best")
+def test_pictures_that_are_only_similar_do_not_hide_the_copy_of_their_logo(site):
+    def with_logo(seed):
+        picture = detailed(seed, (800, 600))
+        picture.paste(logo)
+        return encoded(picture, "PNG")
+
+    peers, logo = site.found(4), detailed(0, (260, 200))
+    copy = peers[0].save(encoded(logo, quality=40))
+    search = partial(peers[1].search, with_logo(1), min_score=0.5, deadline_ms=30000)
+    require([result["id"] for result in complete(search)["results"]] == [copy], "it is no copy even when alone")
+    each(lambda seed: peers[0].save(with_logo(seed)), range(2, 42), 2)
+    assert copy in [result["id"] for result in complete(search)["results"]]
+
+
+@open_bug("captions-made-false-copies")
+def test_an_image_with_the_rest_of_a_bare_query_leaves_four_copies_their_verdict(site):
+    peers, query = site.found(4), descriptors(1, 300)
+    picture = np.concatenate([query[:200], descriptors(2, 100)])
+    ids = {peers[0].save(blurred(picture, 2, n)) for n in range(4)}
+
+    def copies():
+        return {result["id"] for result in complete(lambda: peers[1].search(query, min_score=0.5))["results"]}
+
+    require(ids == copies(), "they are no copies even when alone")
+    peers[0].save(np.concatenate([query[200:], descriptors(3, 200)]))
+    assert ids <= copies()

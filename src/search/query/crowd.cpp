@@ -8,8 +8,8 @@
 namespace mosaic::search {
 namespace {
 
-// An image that hides in a smaller share of the lookups shows in the others, or is no more than a detail of the query.
-constexpr double kLeastFilledShare = 0.25;
+// With fewer, a lookup may be filled by a common texture, which has no end.
+constexpr size_t kLeastCopiesInLookup = 2;
 // Other pictures with the query's frame or form fill most lookups. A copy shows in the rest, unless hardly any is left.
 constexpr double kLeastShareOfOthers = 0.9;
 // A copy that is worth finding is in several of so many lookups.
@@ -21,9 +21,24 @@ bool is_share(size_t part, size_t whole, double least) {
   return static_cast<double>(part) >= least * static_cast<double>(whole);
 }
 
+// Those of the `filled` lookups that lie on a part which many copies share.
+std::vector<size_t> on_copied_part(std::vector<size_t> filled, std::span<const Findings> findings,
+                                   const Shortlist& shortlist) {
+  const auto copies_in = [&](size_t i) -> size_t {
+    return std::ranges::count_if(findings[i].hits | std::views::take(kFirstHits), [&](const storage::Hit& hit) {
+      const Standing known = shortlist.standing(hit.image);
+      return known == Standing::convincing || is_withheld(known);
+    });
+  };
+  const size_t surely_on_it =
+      std::ranges::count_if(filled, [&](size_t i) { return copies_in(i) >= kLeastCopiesInLookup; });
+  std::erase_if(filled, [&](size_t i) { return surely_on_it < kLeastRecurrence || copies_in(i) == 0; });
+  return filled;
+}
+
 }  // namespace
 
-Crowd Crowd::in(std::span<const Findings> findings, const Shortlist& shortlist) {
+Crowd Crowd::in(std::span<const Findings> findings, const Shortlist& shortlist, bool wants_small_parts) {
   const size_t possible_copies = shortlist.count(Standing::convincing) + shortlist.count_withheld();
   if (possible_copies + shortlist.count(Standing::overlay) + shortlist.count(Standing::unlike) < kFirstHits) {
     return {};
@@ -50,6 +65,9 @@ Crowd Crowd::in(std::span<const Findings> findings, const Shortlist& shortlist) 
   if (possible_copies >= kFirstHits
           ? !is_share(filled.size(), findings.size(), kLeastFilledShare)
           : !is_share(std::ranges::count_if(filled, ends_in_member), findings.size(), kLeastShareOfOthers)) {
+    filled = wants_small_parts ? on_copied_part(std::move(filled), findings, shortlist) : std::vector<size_t>();
+  }
+  if (filled.empty()) {
     return {};
   }
   const size_t followed = std::min(filled.size(), kFollowedLookups);

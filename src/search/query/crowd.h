@@ -11,9 +11,12 @@
 namespace mosaic::search {
 
 struct Crowd {
+  // An image that hides in a smaller share of the lookups shows in the others, or has only a small part of the query.
+  static constexpr double kLeastFilledShare = 0.25;
+
   // By all that is known now. It is empty unless copies fill more of the lookups than a logo would, or other images
-  // nearly all.
-  static Crowd in(std::span<const Findings> findings, const Shortlist& shortlist);
+  // nearly all. With `wants_small_parts`, a few lookups that copies fill are enough.
+  static Crowd in(std::span<const Findings> findings, const Shortlist& shortlist, bool wants_small_parts);
 
   // The positions of the lookups to ask for more hits next.
   std::vector<size_t> to_widen;

@@ -154,7 +154,10 @@ SearchRun::Round SearchRun::round_for_crowd() {
 
 Crowd SearchRun::crowd() const {
   const bool is_decided = verdicts_.count_unbeatable() >= options_.k || options_.min_score >= kScoreOfIdenticalPart;
-  return is_decided ? Crowd() : Crowd::in(findings_, shortlist_);
+  // While copies are lacking, the shortlist widens the lookups that they fill.
+  const bool wants_small_parts =
+      shortlist_.has_enough() && verdicts_.count_above_any_part(Crowd::kLeastFilledShare) < options_.k;
+  return is_decided ? Crowd() : Crowd::in(findings_, shortlist_, wants_small_parts);
 }
 
 Task<> SearchRun::run(Round round, Time deadline) {

@@ -50,7 +50,6 @@ constexpr double kFilledShare = 1.0 / 3;
 constexpr size_t kProbesPerWithheld = 2;
 
 bool is_awaited(Standing standing) { return standing == Standing::unread || standing == Standing::reading; }
-bool is_withheld(Standing standing) { return standing == Standing::removed || standing == Standing::excluded; }
 
 }  // namespace
 

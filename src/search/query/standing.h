@@ -18,4 +18,6 @@ enum class Standing : uint8_t {
   convincing,
 };
 
+inline bool is_withheld(Standing standing) { return standing == Standing::removed || standing == Standing::excluded; }
+
 }  // namespace mosaic::search

@@ -203,6 +203,13 @@ size_t Verdicts::count_unbeatable() const {
                                [this](const Compared& one) { return one.is_twin || one.record.id == query_.id; });
 }
 
+size_t Verdicts::count_above_any_part(double share) const {
+  return std::ranges::count_if(compared_, [&](const Compared& one) {
+    const auto sizes = static_cast<double>(query_.body.codes.size() * one.record.descriptor_count);
+    return one.is_twin || one.record.id == query_.id || total_weight(one.matches) > std::sqrt(share * sizes);
+  });
+}
+
 std::vector<dht::Key> Verdicts::copies() const {
   std::vector<dht::Key> images;
   for (const SearchResult& result : Verdicts(*this).results()) {

@@ -59,6 +59,9 @@ class Verdicts {
 
   // The identical image and the twins, which come before all others.
   size_t count_unbeatable() const;
+  // Those that no image can beat which has only this share of the query. With keypoints, a small crop can beat all but
+  // the unbeatable.
+  size_t count_above_any_part(double share) const;
   // The images that `results` would call identical or copies, sorted.
   std::vector<dht::Key> copies() const;
   // Best first, without the records that are unlike the query.
