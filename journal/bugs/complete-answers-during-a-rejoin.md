@@ -22,6 +22,22 @@ In a large network that can take some minutes.
 A folder from when the network was small has wide ranges, and tells all their present holders.
 
 **What nobody can know.** Answers are complete and may lack the writes until the news has reached the peer asked, while the owing peer is down, and while their record lies at a peer that has yet to return.
-An overruled peer without room to set its copy aside counts as away for searches, since that can last.
 
 **Tests.** `ShutOutSurvivor.LeavesNoCompleteAnswerWithoutItsWritesOnceItIsListed` and `StalledRejoin.*`, with `tests/mutations/hand_in_answers.toml`.
+
+## A peer without room
+
+An overruled peer that could not set its copy aside used to lower its flag, so that a full disk would not make all searches `partial` for long. But the peer runs and knows what it owes, so those answers were complete and wrong.
+It now keeps the flag, and the health names it. Making room or stopping it ends that. `LateRecovery.LeavesACopyInPlaceUntilThereIsRoomToSetItAside` checks it.
+
+## Why the rest stays
+
+`recover` is the operator's word that the silent peers are gone, and its purpose is to answer without them. To the recovering side, a run in which they are dead and one in which they are cut off, paused or down look the same.
+So whatever it does in the first, it does in the second:
+
+| what stays | what a fix would take |
+| --- | --- |
+| Answers are complete until the news of a hand-in arrives | No answer after any `recover` could ever be complete. |
+| The same while the peer that owes it is down again | That is the state before it returned. Keeping its flag would make all searches `partial` until an operator gave up the same disk a second time, for which there is no command. |
+| A survivor that is silent for over 12 s counts as dead | Any finite wait has this case. The command names the address, and `--rejoin` brings in all that it holds. |
+| Overruled holders acknowledge publishes until they hear of it | They have a quorum, and cannot tell a `recover` beyond a partition from none. Asking all peers before each write would let any one dead peer stop all writes. Such a publish has the usual copies, and is lost only with all of them. |

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "search/records/catalogue_entry.h"
+#include "search/records/lost_names.h"
 #include "search/records/write_failures.h"
 
 namespace mosaic::search {
@@ -100,6 +101,9 @@ Task<bool> Restorer::keep_texts(CopiedItem item, Time deadline) {
   // A replacement ends such an entry just above its version.
   if (stored->front() >= (*lone->entry.begin()).version || counts_as_replaced({.version = stored->front()})) {
     co_return true;
+  }
+  if (const std::optional<Reminder> reminder = Reminder::of(*lone->entry.begin())) {
+    lone->entry.add(reminder->entries);
   }
   co_return is_saved(co_await dht_.write(std::move(lone->entry), {.deadline = deadline, .crowded = true}));
 }

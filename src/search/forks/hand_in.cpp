@@ -79,7 +79,7 @@ void HandIn::review() {
   if (!owed.empty() && setting_aside_.size() == 0) {
     setting_aside_.spawn(set_aside_overruled_copies());
   }
-  const bool owes_records = next_file(Kind::records) || (!owed.empty() && !lacks_room_);
+  const bool owes_records = next_file(Kind::records) || !owed.empty();
   for (const SetAsideFile& file : files_) {
     owed.insert(file.range);
   }
@@ -95,9 +95,9 @@ void HandIn::review() {
 Task<> HandIn::set_aside_overruled_copies() {
   for (const std::set<dht::Range>& copies = dht_.overruled_copies().all(); !copies.empty();) {
     const dht::Range piece = next_piece_of(store_, *copies.begin());
-    lacks_room_ = !co_await set_aside_and_drop(piece);
+    const bool is_set_aside = co_await set_aside_and_drop(piece);
     review();
-    if (!lacks_room_) {
+    if (is_set_aside) {
       runtime_.log.info(fmt::format("range {}: rebuilt without this peer, whose copy is set aside", piece.text()));
     } else {
       runtime_.log.warn(fmt::format(

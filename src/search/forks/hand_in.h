@@ -45,8 +45,6 @@ class HandIn {
   std::set<SetAsideFile> files_;
   // By the files' names. They are no longer announced, since waiting would bring no more of them.
   std::map<std::string, std::string> flaws_;
-  // That can last, so the copy then counts as still away, and only its own range mends.
-  bool lacks_room_ = false;
   Timer review_soon_;
   TaskScope setting_aside_;
   // Traces wait for their range's repair, and records must not wait for that.

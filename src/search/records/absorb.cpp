@@ -19,8 +19,8 @@ constexpr Duration kUsualTry = 1s;
 }  // namespace
 
 Absorber::Absorber(Runtime& runtime, transport::Rpc& rpc, dht::Dht& dht, storage::DiskStore& store, index::Index& index,
-                   Finisher& finisher)
-    : runtime_(runtime), rpc_(rpc), dht_(dht), store_(store), index_(index), finisher_(finisher) {
+                   Finisher& finisher, RepairMarks& marks)
+    : runtime_(runtime), rpc_(rpc), dht_(dht), store_(store), index_(index), finisher_(finisher), marks_(marks) {
   rpc.answer<wire::AbsorbRequest>(
       kAbsorb, serving_, [this](transport::Contact, wire::AbsorbRequest request) { return serve(std::move(request)); });
   const auto read_entry = [&store](dht::Key key, std::string_view name, std::string& out) {
@@ -72,6 +72,10 @@ Task<wire::AbsorbReply> Absorber::serve(wire::AbsorbRequest request) {
   const ImageId id = offer->id;
   if (!dht_.leads(id.key)) {
     reply.set_route(dht_.directory().describe_route(id.key));
+    co_return reply;
+  }
+  // Only a catalogue may know of a removal, under a name that the offer lacks.
+  if (marks_.awaits_names(id.key)) {
     co_return reply;
   }
   std::optional<AbsorbRun::CatalogueEntries> catalogue = co_await read_catalogues(&*offer, deadline);

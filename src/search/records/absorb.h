@@ -7,6 +7,7 @@
 #include "search/records/absorb_item.h"
 #include "search/records/absorb_run.h"
 #include "search/records/finisher.h"
+#include "search/records/repair_marks.h"
 
 namespace mosaic::search {
 
@@ -20,7 +21,7 @@ class Absorber {
 
   // Registers its handlers.
   Absorber(Runtime& runtime, transport::Rpc& rpc, dht::Dht& dht, storage::DiskStore& store, index::Index& index,
-           Finisher& finisher);
+           Finisher& finisher, RepairMarks& marks);
 
   // Has the first holder merge statements of one record, with any of their thumbnails, its summary and its body. A
   // catalogue's entry does for the statement that it keeps. On success the result is saved, and the postings and the
@@ -37,6 +38,7 @@ class Absorber {
   storage::DiskStore& store_;
   index::Index& index_;
   Finisher& finisher_;
+  RepairMarks& marks_;
   TaskScope serving_;
 };
 

@@ -17,7 +17,6 @@ using Items = CatalogueQuery::Items;
 
 constexpr dht::ServiceId kCatalogueService{17};
 constexpr dht::ServiceId kEndingService{19};
-constexpr dht::ServiceId kVersionService{20};
 constexpr char kAnswerMark = 1;
 constexpr Duration kMendingPoll = 200ms;
 // One answer's cost at a holder, which serves searches on the same thread.
@@ -245,7 +244,10 @@ Task<bool> CatalogueReader::find_lost(PublisherId publisher, std::span<Catalogue
   bool all_answered = true;
   dht::ReadSession session(dht_.reads(), deadline, [&](uint64_t tag, std::optional<std::string_view> answer) {
     all_answered &= answer.has_value();
-    items[tag].lost |= answer && ByteReader(*answer).read<dht::Version>() < items[tag].version;
+    // An unfinished copy can end between a listing and the summary, of which any will do.
+    CatalogueItem& item = items[tag % items.size()];
+    const dht::Version least = tag < items.size() ? item.version : dht::just_after(dht::Version::none);
+    item.lost |= answer && ByteReader(*answer).read<dht::Version>() < least;
   });
   for (size_t i = 0; i < items.size(); ++i) {
     const CatalogueItem& item = items[i];
@@ -253,6 +255,7 @@ Task<bool> CatalogueReader::find_lost(PublisherId publisher, std::span<Catalogue
     if (route != nullptr && item.version < dht::dawn_of(dht::era_of(route->epoch))) {
       const auto slot = layout::Slot::of(publisher, item.label.name);
       session.add(kVersionService, item.id.key, layout::slot_name(layout::kListingKind, item.id, slot), i);
+      session.add(kVersionService, item.id.key, layout::part_name(layout::kSummaryKind, item.id), items.size() + i);
     }
   }
   co_await session.finish();

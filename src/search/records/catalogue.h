@@ -17,6 +17,9 @@
 
 namespace mosaic::search {
 
+// The question is the name of any entry. The answer is its version, or none.
+inline constexpr dht::ServiceId kVersionService{20};
+
 struct CatalogueItem {
   ImageId id;
   Label label;

@@ -29,6 +29,8 @@ class Finisher {
   // Visits the record at once, or after the visit that is under way. True if this peer led it to the end of the visit,
   // which goes on even if nobody waits for it.
   Future<bool> finish(ImageId id);
+  // Queues the range's untidy records. It follows writes that have passed no guard.
+  Task<> sweep(dht::Range range, Duration extra_wait = 0s);
 
  private:
   struct Visit {
@@ -44,7 +46,6 @@ class Finisher {
   void adjust_pace();
   void check_later(ImageId id, Duration wait);
   Task<> watch_ranges();
-  Task<> sweep(dht::Range range, Duration extra_wait);
   void start_workers();
   Task<> work();
   Task<> run_errand(ImageId id, Promise<bool> finished);

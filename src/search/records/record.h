@@ -215,6 +215,8 @@ struct OwnState {
   std::vector<OwnEnding> ended;
   // With `removed`: the rank of that tombstone.
   std::optional<Rank> removed_at;
+  // Under these, the catalogue may have a listing that the record has lost. None if a name was asked for.
+  std::vector<layout::Tag> lost_names;
 
   Stamp latest_stamp() const {
     Rank latest = removed_at.value_or(Rank());

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "search/records/lost_names.h"
 #include "search/records/own_listing.h"
 #include "search/records/statement.h"
 #include "search/records/stored_record.h"
@@ -95,6 +96,11 @@ void describe_own(storage::DiskStore& store, const StoredRecord& record, const S
   const layout::Tag publisher{question.publisher()};
   if (const std::optional<Rank> removed_at = rank_of_removal(store, record.id, publisher)) {
     *state.mutable_removed_at() = encode_rank(*removed_at);
+  }
+  if (!question.has_name()) {
+    for (const layout::Tag name : lost_names(store, record.id, publisher)) {
+      state.add_lost_names(static_cast<uint64_t>(name));
+    }
   }
   for (uint32_t index = 0; index < shown.size(); ++index) {
     if (const StoredListing& listing = *shown[index]; is_own(listing, question)) {

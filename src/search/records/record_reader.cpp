@@ -14,7 +14,7 @@ namespace {
 
 // The format's version. It also keeps the empty answer to an unreadable question from meaning "not published".
 constexpr char kAnswerMark = 1;
-// In its place while the key awaits a hand-in.
+// In its place while the answer may change with a hand-in, or with the names that a recovery has lost.
 constexpr char kDoubtMark = 2;
 
 std::string encode_question(const RecordQuery& query) {
@@ -70,22 +70,35 @@ std::optional<OwnState> parse_own(const wire::OwnState& encoded, const std::vect
                            parse_beneath(ending.beneath())});
     state.ended.back().without_successor = ending.without_successor();
   }
+  for (const uint64_t name : encoded.lost_names()) {
+    state.lost_names.push_back(layout::Tag{name});
+  }
   return state;
+}
+
+// Whether it says that the publisher does not list the image, or not under the name that was asked for.
+bool denies_a_listing(const wire::RecordQuestion& question, const wire::RecordAnswer& answer) {
+  return question.own_state() && std::ranges::none_of(answer.own().listings(), [&](const wire::OwnListing& own) {
+           const std::optional<Label> label =
+               layout::parse_label(answer.listings(static_cast<int>(own.index())).label());
+           return !question.has_name() || (label && layout::tag_of(label->name) == layout::Tag{question.name()});
+         });
 }
 
 }  // namespace
 
-RecordReader::RecordReader(Clock& clock, dht::Reads& reads, storage::DiskStore& store, AwaitsHandIn awaits_hand_in)
-    : clock_(clock), reads_(reads), awaits_hand_in_(std::move(awaits_hand_in)) {
-  reads.serve(kRecordService, {.answer =
-                                   [this, &store](dht::Key key, std::string_view bytes, std::string& out) {
-                                     if (wire::RecordQuestion question;
-                                         question.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
-                                       out += awaits_hand_in_(key) ? kDoubtMark : kAnswerMark;
-                                       look_up_record(store, key, question).AppendToString(&out);
-                                     }
-                                   },
-                               .must_be_confirmed = true});
+RecordReader::RecordReader(Clock& clock, dht::Reads& reads, storage::DiskStore& store, Awaits awaits_hand_in,
+                           Awaits awaits_names)
+    : clock_(clock), reads_(reads), awaits_hand_in_(std::move(awaits_hand_in)), awaits_names_(std::move(awaits_names)) {
+  const auto look_up = [this, &store](dht::Key key, std::string_view bytes, std::string& out) {
+    if (wire::RecordQuestion question; question.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+      const wire::RecordAnswer answer = look_up_record(store, key, question);
+      const bool is_in_doubt = awaits_hand_in_(key) || (denies_a_listing(question, answer) && awaits_names_(key));
+      out += is_in_doubt ? kDoubtMark : kAnswerMark;
+      answer.AppendToString(&out);
+    }
+  };
+  reads.serve(kRecordService, {.answer = look_up, .must_be_confirmed = true});
 }
 
 Task<std::optional<Record>> RecordReader::read(RecordQuery query, Time deadline, dht::ReadProof* proof) {

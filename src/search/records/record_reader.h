@@ -57,14 +57,15 @@ struct RecordQuery {
 // live.
 class RecordReader {
  public:
-  using AwaitsHandIn = std::function<bool(dht::Key)>;
+  using Awaits = std::function<bool(dht::Key)>;
 
-  RecordReader(Clock& clock, dht::Reads& reads, storage::DiskStore& store, AwaitsHandIn awaits_hand_in);
+  RecordReader(Clock& clock, dht::Reads& reads, storage::DiskStore& store, Awaits awaits_hand_in, Awaits awaits_names);
 
   // As far as this peer has heard.
   bool awaits_hand_in(dht::Key key) const { return awaits_hand_in_(key); }
 
   // Nothing means that no holder answered in time, or that another copy of the record has yet to be handed in.
+  // A publisher's own state also waits for the names that a recovery has lost, unless it shows a live listing.
   Task<std::optional<Record>> read(RecordQuery query, Time deadline, dht::ReadProof* proof = nullptr);
 
   // Adds a listing of each publisher that the record lacks, as far as the time and `pages_left` allow.
@@ -78,7 +79,8 @@ class RecordReader {
  private:
   Clock& clock_;
   dht::Reads& reads_;
-  AwaitsHandIn awaits_hand_in_;
+  Awaits awaits_hand_in_;
+  Awaits awaits_names_;
 };
 
 }  // namespace mosaic::search

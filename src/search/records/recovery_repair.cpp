@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <deque>
 #include <map>
+#include <ranges>
 
 #include "dht/config.h"
 #include "dht/directory/directory.h"
@@ -16,13 +18,11 @@ namespace mosaic::search {
 namespace {
 
 constexpr Duration kTick = 1s;
-constexpr Duration kAskTime = 5s;
 constexpr size_t kRangesAtOnce = 512;
-constexpr size_t kBytesAtOnce = size_t{256} * 1024;
 constexpr int kMaxFeeders = 4096;
 // Between two questions to the same range, which grow rarer as the step lasts.
 constexpr Duration kLeastPause = 50ms;
-constexpr Duration kLongestPause = 2s;
+constexpr Duration kLongestPause = 32 * kLeastPause;
 // A handover can carry leftovers from a word that has yet to be swept to one that has been. So sweeps are repeated
 // while words retire, though in a large network some always do.
 constexpr Duration kTimeBetweenSweeps = 15s;
@@ -58,6 +58,13 @@ wire::RepairRequest request_for(RepairStep step, const Rebuild& rebuild) {
   return request;
 }
 
+// It ends on a beat, so that this peer's ranges ask together.
+Duration pause_at(Time now, Time began) {
+  const auto beats = static_cast<uint64_t>(std::clamp((now - began) / 4, kLeastPause, kLongestPause) / kLeastPause);
+  const Duration period = static_cast<int64_t>(std::bit_floor(beats)) * kLeastPause;
+  return period - (now.time_since_epoch() % period);
+}
+
 // `parents` gives, for each successor, the words that lead to it.
 std::set<index::Word> feeders_of(dht::Range range, const std::multimap<index::Word, index::Word>& parents) {
   std::set<index::Word> feeders;
@@ -76,11 +83,12 @@ std::set<index::Word> feeders_of(dht::Range range, const std::multimap<index::Wo
 }  // namespace
 
 RecoveryRepair::RecoveryRepair(Runtime& runtime, dht::Dht& dht, storage::DiskStore& store, index::Index& index,
-                               CatalogueReader& catalogues, Absorber& absorber, RepairMarks& marks)
+                               CatalogueReader& catalogues, Absorber& absorber, Finisher& finisher, RepairMarks& marks)
     : runtime_(runtime),
       dht_(dht),
       store_(store),
       index_(index),
+      finisher_(finisher),
       marks_(marks),
       steps_(runtime.clock, dht, store, index, catalogues, absorber, marks),
       jobs_(runtime.clock, dht, store, index, steps_),
@@ -188,6 +196,9 @@ Task<> RecoveryRepair::follow(Course course, Rebuild rebuild, CourseId id) {
       begun_.erase(id);
       co_return;
     }
+    if (is_new && (step == RepairStep::names || step == RepairStep::removals)) {
+      tasks_.spawn(finisher_.sweep(rebuild.range));
+    }
     if (is_new && step == RepairStep::postings) {
       runtime_.log.info(fmt::format("range {}: has the postings of all live images again", rebuild.range.text()));
     }
@@ -201,8 +212,7 @@ Task<bool> RecoveryRepair::take(RepairStep step, Rebuild rebuild) {
   if (step == RepairStep::leftovers) {
     return erase_leftovers(rebuild);
   }
-  const bool is_own = step == RepairStep::removals || step == RepairStep::edits || step == RepairStep::own_postings;
-  return ask(rebuild, is_own ? rebuild.range : dht::Range(), request_for(step, rebuild));
+  return ask(rebuild, asks_only_itself(step) ? rebuild.range : dht::Range(), request_for(step, rebuild));
 }
 
 // A record's first holder may not know that a word is being handed over into the range, or has been.
@@ -247,37 +257,31 @@ Task<bool> RecoveryRepair::ask(Rebuild rebuild, dht::Range asked, wire::RepairRe
   std::deque<Stretch> open = stretches_of(asked, dht_.directory().routes());
   for (size_t until_pause = open.size(); !open.empty();) {
     if (until_pause == 0) {
-      co_await Sleep(runtime_.clock, std::clamp((runtime_.clock.now() - began) / 4, kLeastPause, kLongestPause));
+      co_await Sleep(runtime_.clock, pause_at(runtime_.clock.now(), began));
       until_pause = open.size();
     }
     if (!leads(rebuild)) {
       co_return false;
     }
-    request.set_route(dht_.directory().describe_route(rebuild.range.first));
-    const std::string bytes = request.SerializeAsString();
-    dht::Batch batch;
-    size_t count = 0;
-    for (; count < std::min(until_pause, kRangesAtOnce) && batch.bytes().size() < kBytesAtOnce; ++count) {
-      batch.add({open[count].first, kRepairRequestName, {}, bytes});
-    }
-    const dht::WriteResult result = co_await dht_.write(
-        std::move(batch), {.deadline = runtime_.clock.now() + kAskTime, .background = true, .urgent = true});
-    std::map<dht::Key, wire::RepairReply> replies;
-    for (const dht::Refusal& refusal : result.refusals) {
-      std::ignore = replies[refusal.key].ParseFromString(refusal.reason);
-    }
-    for (until_pause -= count; count > 0; --count, open.pop_front()) {
-      const auto [first, last] = open.front();
-      const wire::RepairReply& reply = replies[first];
-      if (!reply.done()) {
-        open.push_back({first, last});
-      } else if (dht::Key{reply.last()} < last) {
-        open.push_back({dht::Key{reply.last() + 1}, last});
-      }
-      if (reply.done() && on_done) {
+    const size_t count = std::min(until_pause, kRangesAtOnce);
+    std::vector<dht::Key> keys;
+    std::ranges::transform(open | std::views::take(count), std::back_inserter(keys), &Stretch::first);
+    std::vector<std::optional<dht::Key>> done_through(count);
+    const RepairQuestions::OnDone note_done = [&](size_t i, const wire::RepairReply& reply) {
+      done_through[i] = dht::Key{reply.last()};
+      if (on_done) {
         on_done(reply);
       }
+    };
+    co_await questions_.put(request, std::move(keys), note_done);
+    for (const std::optional<dht::Key> through : done_through) {
+      const auto [first, last] = open.front();
+      open.pop_front();
+      if (through < last) {
+        open.push_back({through ? dht::Key{static_cast<uint64_t>(*through) + 1} : first, last});
+      }
     }
+    until_pause -= count;
   }
   co_return true;
 }

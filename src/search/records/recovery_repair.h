@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "search/records/repair_jobs.h"
+#include "search/records/repair_questions.h"
 #include "search/records/spot_checks.h"
 #include "search/records/unsaved_removals.h"
 
@@ -17,7 +18,7 @@ namespace mosaic::search {
 class RecoveryRepair {
  public:
   RecoveryRepair(Runtime& runtime, dht::Dht& dht, storage::DiskStore& store, index::Index& index,
-                 CatalogueReader& catalogues, Absorber& absorber, RepairMarks& marks);
+                 CatalogueReader& catalogues, Absorber& absorber, Finisher& finisher, RepairMarks& marks);
   ~RecoveryRepair();
 
   // Saves whichever intents, catalogue entries and postings of the images under the key are lacking. False if this
@@ -54,9 +55,11 @@ class RecoveryRepair {
   dht::Dht& dht_;
   storage::DiskStore& store_;
   index::Index& index_;
+  Finisher& finisher_;
   RepairMarks& marks_;
   RepairSteps steps_;
   RepairJobs jobs_;
+  RepairQuestions questions_{runtime_.clock, dht_};
   SpotChecks spot_checks_;
   UnsavedRemovals unsaved_removals_{runtime_.clock, store_, steps_, marks_};
   // Those that are being followed, or whose marks this run has saved.

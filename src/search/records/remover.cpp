@@ -6,6 +6,7 @@
 #include "dht/directory/directory.h"
 #include "dht/era.h"
 #include "search/records/catalogue_entry.h"
+#include "search/records/lost_names.h"
 #include "search/records/objection.h"
 #include "search/records/statement.h"
 #include "search/records/tombstone_receipt.h"
@@ -181,18 +182,29 @@ Task<Outcome<Removal>> Remover::remove_from(Target target, WriteLimit limit) {
       route != nullptr && dht::era_of(route->epoch) != dht::Era{}) {
     const std::string name = target.name.value_or("");
     const dht::Version stored = named != nullptr ? named->version : dht::Version::none;
-    const std::optional<LostListing> lost = co_await names_.find_lost(target.id, name, stored, limit.deadline);
-    if (!lost) {
+    const std::optional<LostListing> ahead = co_await names_.find_lost(target.id, name, stored, limit.deadline);
+    if (!ahead) {
       co_return unread();
     }
-    latest = std::max(latest, lost->stamp);
+    latest = std::max(latest, ahead->stamp);
   }
   Reading reading = reading_of(own, target.name);
   target.is_withdrawn = has_withdrawal(own, target.name);
+  const auto lost = co_await read_listed(&dht_.reads(), target.id, layout::tag_of(bytes_of(key_.id())), own.lost_names,
+                                         limit.deadline);
+  if (!lost) {
+    co_return unread();
+  }
+  for (const auto& [name, listing] : *lost) {
+    reading.names.insert(name);
+    latest = std::max(latest, Stamp{listing.stamp()});
+    target.is_withdrawn |= layout::parse_label(shown_label(listing)).value_or(Label()).thumbnail_withdrawn;
+  }
   const Outcome<dht::Batch> tombstone = co_await save_tombstone(target, latest, &reading, &removal, limit);
   if (!tombstone) {
     co_return tombstone.failure();
   }
+  removal.removed = std::max(removal.removed, lost->size());
   // A backup of one publisher finds only the records that its catalogue leads to.
   if (reading.names.empty() && own.ended.empty()) {
     reading.names.insert(layout::tag_of(""));

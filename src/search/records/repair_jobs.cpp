@@ -1,6 +1,8 @@
 #include "search/records/repair_jobs.h"
 
 #include <algorithm>
+#include <bit>
+#include <ranges>
 
 #include "dht/directory/directory.h"
 
@@ -8,7 +10,7 @@ namespace mosaic::search {
 
 namespace {
 
-constexpr size_t kMaxJobs = 4096;
+constexpr size_t kMaxJobsOfAStep = 8192;
 constexpr Duration kJobsKeptFor = 1h;
 // Each takes up to half a kilobyte of a reply.
 constexpr size_t kSuccessionsInAReply = 64;
@@ -22,6 +24,8 @@ constexpr size_t kKeysPerTurn = 64;
 // A job whose delivery takes longer falls behind the others, and gets passes of its own.
 constexpr Duration kPatience = 5s;
 constexpr Duration kPoll = 10ms;
+// One pass sweeps about as much of each list as a range of this depth has images in.
+constexpr uint8_t kDepthOfASweep = 4;
 
 dht::Key after(dht::Key key) { return dht::Key{static_cast<uint64_t>(key) + 1}; }
 dht::Key before(dht::Key key) { return dht::Key{static_cast<uint64_t>(key) - 1}; }
@@ -30,7 +34,10 @@ bool sends_postings(RepairStep step) { return step == RepairStep::postings || st
 
 bool is_well_formed(const wire::RepairRequest& request) {
   return request.step() >= static_cast<uint32_t>(RepairStep::names) &&
-         request.step() <= static_cast<uint32_t>(RepairStep::leftovers) && request.depth() <= dht::Range::kMaxDepth;
+         request.step() <= static_cast<uint32_t>(RepairStep::leftovers) && request.depth() <= dht::Range::kMaxDepth &&
+         std::ranges::all_of(request.more(), [&](const wire::RepairRequest& other) {
+           return other.step() == request.step() && other.depth() <= dht::Range::kMaxDepth;
+         });
 }
 
 }  // namespace
@@ -48,39 +55,72 @@ RepairJobs::RepairJobs(Clock& clock, dht::Dht& dht, storage::DiskStore& store, i
 }
 
 void RepairJobs::expire() {
-  std::erase_if(jobs_, [this](const auto& job) {
-    return !job.second.is_open() && clock_.now() > job.second.asked_at + kJobsKeptFor;
-  });
+  for (Table& table : tables_ | std::views::values) {
+    std::erase_if(table.jobs, [this](const auto& job) {
+      return !job.second.is_open() && clock_.now() > job.second.asked_at + kJobsKeptFor;
+    });
+  }
 }
 
-wire::RepairReply RepairJobs::answer(dht::Key first, const wire::RepairRequest& request) {
-  const dht::Key last = dht_.holding(first).value().range.last();
-  const JobId id{static_cast<RepairStep>(request.step()),
-                 {dht::Range::around(dht::Key{request.first()}, request.depth()), static_cast<dht::Era>(request.era()),
+wire::RepairReply RepairJobs::answer(dht::Key first, const wire::RepairRequest& joint) {
+  const auto step = static_cast<RepairStep>(joint.step());
+  const Stretch keys{first, dht_.holding(first).value().range.last()};
+  wire::RepairReply plain;
+  plain.set_last(static_cast<uint64_t>(keys.last));
+  if (step == RepairStep::feeders) {
+    list_successions(first, plain);
+    return plain;
+  }
+  plain.set_done(is_bare(step, keys));
+  const auto reply_to = [&](const wire::RepairRequest& request) {
+    dht_.directory().absorb(request.route());
+    return plain.done() ? plain : advance(keys, request);
+  };
+  wire::RepairReply reply = reply_to(joint);
+  for (const wire::RepairRequest& request : joint.more()) {
+    *reply.add_more() = reply_to(request);
+  }
+  return reply;
+}
+
+bool RepairJobs::is_bare(RepairStep step, Stretch keys) const {
+  const bool is_empty = step == RepairStep::leftovers ? store_.lists_in(dht_.holding(keys.first).value().range).empty()
+                                                      : !first_key_to_read(step, keys);
+  return is_empty && has_all({.first = keys.first, .last = keys.last});
+}
+
+bool RepairJobs::make_room(Table& table) {
+  if (table.jobs.size() == kMaxJobsOfAStep && clock_.now() >= table.cleared_at + kPoll) {
+    table.cleared_at = clock_.now();
+    std::erase_if(table.jobs,
+                  [](const auto& job) { return !job.second.is_open() && job.second.state != Job::State::done; });
+  }
+  return table.jobs.size() < kMaxJobsOfAStep;
+}
+
+wire::RepairReply RepairJobs::advance(Stretch keys, const wire::RepairRequest& request) {
+  const auto [first, last] = keys;
+  const auto step = static_cast<RepairStep>(request.step());
+  const JobId id{{dht::Range::around(dht::Key{request.first()}, request.depth()), static_cast<dht::Era>(request.era()),
                   request.rebuild()},
                  request.round(),
                  first};
-  dht_.directory().absorb(request.route());
   wire::RepairReply reply;
-  reply.set_last(static_cast<uint64_t>(last));
-  if (id.step == RepairStep::feeders) {
-    list_successions(first, reply);
-    return reply;
-  }
-  if (!jobs_.contains(id)) {
-    if (jobs_.size() == kMaxJobs && std::erase_if(jobs_, [](const auto& job) {
-                                      return !job.second.is_open() && job.second.state != Job::State::done;
-                                    }) == 0) {
+  Table& table = tables_[step];
+  if (!table.jobs.contains(id)) {
+    const dht::RouteRow* route = dht_.directory().routes().find(id.rebuild.range.first);
+    const bool has_route = !request.route().empty() || (route != nullptr && route->epoch >= request.epoch());
+    if (!has_route || !make_room(table)) {
       return reply;
     }
-    Job& job = jobs_[id] = {.rebuild = id.rebuild, .next = first, .last = last};
+    Job& job = table.jobs[id] = {.rebuild = id.rebuild, .next = first, .last = last};
     const dht::Range words = request.all_words() ? dht::Range() : id.rebuild.range;
     job.words.push_back({words.first, words.last()});
     for (const uint64_t word : request.feeders()) {
       job.words.push_back({index::Word{word}, index::Word{word}});
     }
   }
-  Job& job = jobs_.at(id);
+  Job& job = table.jobs.at(id);
   job.asked_at = clock_.now();
   if (job.state == Job::State::failed) {
     // The range may have split.
@@ -88,7 +128,7 @@ wire::RepairReply RepairJobs::answer(dht::Key first, const wire::RepairRequest& 
     job.state = job.next > job.last ? Job::State::done : Job::State::waiting;
   }
   if (job.is_open()) {
-    wake(id.step);
+    wake(step);
   } else {
     job.state = Job::State::reported;
   }
@@ -113,7 +153,7 @@ void RepairJobs::list_successions(dht::Key first, wire::RepairReply& reply) cons
 }
 
 void RepairJobs::wake(RepairStep step) {
-  if (working_.insert(step).second) {
+  if (!std::exchange(tables_[step].has_worker, true)) {
     tasks_.spawn(work(step));
   }
 }
@@ -140,14 +180,14 @@ Task<> RepairJobs::work(RepairStep step) {
     // The thinner the line or the busier the network, the longer the pause.
     co_await Sleep(clock_, sends_postings(step) ? clock_.now() - began : 0s);
   }
-  working_.erase(step);
+  tables_[step].has_worker = false;
 }
 
 RepairJobs::Pass RepairJobs::next_pass(RepairStep step) {
   std::vector<Job*> waiting;
-  for (auto job = jobs_.lower_bound({.step = step}); job != jobs_.end() && job->first.step == step; ++job) {
-    if (job->second.state == Job::State::waiting) {
-      waiting.push_back(&job->second);
+  for (Job& job : tables_[step].jobs | std::views::values) {
+    if (job.state == Job::State::waiting) {
+      waiting.push_back(&job);
     }
   }
   std::ranges::sort(waiting, {}, &Job::next);
@@ -161,7 +201,8 @@ RepairJobs::Pass RepairJobs::next_pass(RepairStep step) {
     pass.jobs.push_back(job);
     pass.last = std::min(pass.last, job->last);
     // Each sweeps its own part of a list, so they have nothing to share.
-    if (step == RepairStep::leftovers) {
+    if (step == RepairStep::leftovers &&
+        std::cmp_greater(std::bit_width(pass.jobs.size()) + kDepthOfASweep, job->rebuild.range.depth)) {
       break;
     }
   }
@@ -176,15 +217,14 @@ Task<bool> RepairJobs::read(Pass& pass) {
   const size_t keys_per_turn = sends_postings(pass.step) ? kBodiesPerTurn : kKeysPerTurn;
   dht::Key from = pass.first;
   for (size_t keys = 1;; ++keys) {
-    std::optional<dht::Key> key;
-    store_.scan_names(layout::kListingKind, from, pass.last, [&key](const dht::Entry& entry) {
-      key = entry.key;
-      return false;
-    });
+    const std::optional<dht::Key> key = first_key_to_read(pass.step, {from, pass.last});
     if (key && sends_postings(pass.step)) {
       add_postings(pass, *key);
     } else if (key) {
       add_listings(pass, *key);
+    }
+    if (key && pass.step == RepairStep::names) {
+      add_catalogue_entries(pass, *key);
     }
     if (!has_all(pass)) {
       co_return false;
@@ -203,6 +243,19 @@ Task<bool> RepairJobs::read(Pass& pass) {
 bool RepairJobs::has_all(const Pass& pass) const {
   return dht_.leads(pass.first) && dht_.is_current(pass.first) &&
          dht_.holding(pass.first).value().range.contains(pass.last);
+}
+
+std::optional<dht::Key> RepairJobs::first_key_to_read(RepairStep step, Stretch keys) const {
+  std::optional<dht::Key> key;
+  const auto note = [&key](const dht::Entry& entry) {
+    key = entry.key;
+    return false;
+  };
+  store_.scan_names(layout::kListingKind, keys.first, keys.last, note);
+  if (step == RepairStep::names) {
+    store_.scan_names(layout::kCatalogueKind, keys.first, key.value_or(keys.last), note);
+  }
+  return key;
 }
 
 bool RepairJobs::add_words(Pass& pass) const {
@@ -244,6 +297,20 @@ void RepairJobs::add_listings(Pass& pass, dht::Key key) const {
       if (const dht::Range range = pass.jobs[i]->rebuild.range; range.contains(shard) || range.contains(key)) {
         pass.loads[i].add(name->id);
         pass.weight += kWeightOfAListing;
+      }
+    }
+    return true;
+  });
+}
+
+void RepairJobs::add_catalogue_entries(Pass& pass, dht::Key shard) const {
+  store_.scan_names(layout::kCatalogueKind, shard, shard, [&pass](const dht::Entry& entry) {
+    const std::optional<ImageId> id = layout::catalogue_image(entry.name);
+    for (size_t i = 0; id && i < pass.jobs.size(); ++i) {
+      if (const Rebuild& rebuild = pass.jobs[i]->rebuild;
+          rebuild.range.contains(id->key) && entry.version < dht::dawn_of(rebuild.era)) {
+        pass.loads[i].catalogue_entries.emplace_back(entry.key, entry.name);
+        ++pass.weight;
       }
     }
     return true;

@@ -3,7 +3,6 @@
 
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -34,7 +33,6 @@ class RepairJobs {
 
  private:
   struct JobId {
-    RepairStep step{};
     Rebuild rebuild;
     uint32_t round = 0;
     dht::Key first{};
@@ -57,6 +55,14 @@ class RepairJobs {
     bool is_open() const { return state == State::waiting || state == State::working; }
   };
 
+  // Each step has its own, so that none queues behind another.
+  struct Table {
+    // An open job is never erased.
+    std::map<JobId, Job> jobs;
+    bool has_worker = false;
+    Time cleared_at = Time::min();
+  };
+
   // Some keys from `first` on, and what each of the jobs has to do for them.
   struct Pass {
     RepairStep step{};
@@ -67,7 +73,11 @@ class RepairJobs {
     size_t weight = 0;
   };
 
-  wire::RepairReply answer(dht::Key first, const wire::RepairRequest& request);
+  wire::RepairReply answer(dht::Key first, const wire::RepairRequest& joint);
+  // Whether these keys are known to have nothing that the step reads.
+  bool is_bare(RepairStep step, Stretch keys) const;
+  wire::RepairReply advance(Stretch keys, const wire::RepairRequest& request);
+  bool make_room(Table& table);
   void list_successions(dht::Key first, wire::RepairReply& reply) const;
   void wake(RepairStep step);
   Task<> work(RepairStep step);
@@ -77,9 +87,11 @@ class RepairJobs {
   Task<bool> read(Pass& pass);
   // Whether this store has every acknowledged write to its keys. Reading may reveal damage, so ask afterwards.
   bool has_all(const Pass& pass) const;
+  std::optional<dht::Key> first_key_to_read(RepairStep step, Stretch keys) const;
   bool add_words(Pass& pass) const;
   void add_postings(Pass& pass, dht::Key key) const;
   void add_listings(Pass& pass, dht::Key key) const;
+  void add_catalogue_entries(Pass& pass, dht::Key shard) const;
   Task<> deliver(RepairStep step, Job* job, dht::Key last, RepairLoad load, Promise<> ended);
 
   Clock& clock_;
@@ -87,10 +99,7 @@ class RepairJobs {
   storage::DiskStore& store_;
   index::Index& index_;
   RepairSteps& steps_;
-  // An open job is never erased.
-  std::map<JobId, Job> jobs_;
-  // Each step has its own worker, so that none queues behind another.
-  std::set<RepairStep> working_;
+  std::map<RepairStep, Table> tables_;
   TaskScope tasks_;
 };
 

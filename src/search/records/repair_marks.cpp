@@ -30,6 +30,11 @@ bool RepairMarks::lacks(RepairStep step, dht::Key key) {
   return (rebuild && !has_taken(step, *rebuild)) || awaits_hand_in(key);
 }
 
+bool RepairMarks::awaits_names(dht::Key key) {
+  const std::optional<Rebuild> rebuild = rebuild_at(key);
+  return rebuild && !has_taken(RepairStep::names, *rebuild);
+}
+
 bool RepairMarks::has_taken(RepairStep step, const Rebuild& rebuild) {
   if (taken_.contains({rebuild, step})) {
     return true;

@@ -15,11 +15,12 @@ namespace mosaic::search {
 
 // The numbers are stored. Lower ones are those of an earlier release.
 enum class RepairStep : uint8_t {
-  // Its catalogue shards have an intent for every live listing that has a name.
+  // Its catalogue shards have an intent for every live listing that has a name, and its records have the names and the
+  // removals that the catalogues kept.
   names = 8,
   // They have every listing's entry.
   catalogue,
-  // Its records have the removals that only the catalogues kept.
+  // Its live listings have the removals that only their own catalogue entries kept.
   removals,
   // They have all else that outranks their listings there, such as later texts.
   edits,
@@ -32,6 +33,10 @@ enum class RepairStep : uint8_t {
   // No posting is left of the records that it lost.
   leftovers,
 };
+
+inline bool asks_only_itself(RepairStep step) {
+  return step == RepairStep::removals || step == RepairStep::edits || step == RepairStep::own_postings;
+}
 
 // A range, as one recovery rebuilt it or one around it.
 struct Rebuild {
@@ -50,6 +55,8 @@ class RepairMarks {
   std::optional<Rebuild> rebuild_at(dht::Key key) const;
   // Whether this peer's copy of the key may lack what the step brings.
   bool lacks(RepairStep step, dht::Key key);
+  // Whether its records may lack names and removals that only the catalogues have. A hand-in does not count.
+  bool awaits_names(dht::Key key);
   // Such keys lack everything, since an overruled copy is being handed in. It is asked at every lookup.
   void also_mend_while(std::function<bool(dht::Range)> is_awaited) { is_awaited_ = std::move(is_awaited); }
   bool awaits_hand_in(dht::Range keys) const { return is_awaited_ && is_awaited_(keys); }

@@ -6,6 +6,7 @@
 
 #include "dht/consensus/lineage.h"
 #include "search/records/leftover_sweep.h"
+#include "search/records/lost_names.h"
 #include "search/records/new_record.h"
 
 namespace mosaic::search {
@@ -15,6 +16,7 @@ namespace {
 constexpr dht::ServiceId kDeadBelowService{18};
 constexpr Duration kReadTime = 10s;
 constexpr Duration kPause = 1s;
+constexpr size_t kRemindersAtOnce = 64;
 
 // The live ones that were stored before the era.
 struct OldListings {
@@ -85,7 +87,8 @@ std::vector<index::WantedPosting> RepairSteps::wanted_postings(ImageId id) const
 Task<bool> RepairSteps::take(RepairStep step, Rebuild rebuild, dht::Key led, RepairLoad load) {
   switch (step) {
     case RepairStep::names:
-      co_return co_await announce_names(led, std::move(load.images));
+      co_return co_await announce_names(led, std::move(load.images)) &&
+          co_await remind_records(led, std::move(load.catalogue_entries));
     case RepairStep::catalogue:
       co_return co_await enter_listings(led, std::move(load.images));
     case RepairStep::removals:
@@ -118,6 +121,46 @@ Task<bool> RepairSteps::announce_names(dht::Key led, std::vector<ImageId> images
   dht::WriteOptions options = while_leading(led);
   options.background = false;
   co_return leads_all(images) && co_await save(std::move(intents), std::move(options));
+}
+
+Task<bool> RepairSteps::remind_records(dht::Key led, std::vector<EntryId> catalogue_entries) {
+  for (std::span<const EntryId> left = catalogue_entries; !left.empty() && dht_.leads(led);) {
+    const size_t count = std::min(left.size(), kRemindersAtOnce);
+    if (co_await remind_some(led, left.first(count))) {
+      left = left.subspan(count);
+    } else {
+      co_await Sleep(clock_, kPause);
+    }
+  }
+  co_return dht_.leads(led).has_value();
+}
+
+// Reminders need no room either. They keep their versions, so they lose to every write since the recovery.
+Task<bool> RepairSteps::remind_some(dht::Key led, std::span<const EntryId> catalogue_entries) {
+  std::vector<Reminder> reminders;
+  for (const auto& [shard, name] : catalogue_entries) {
+    const std::optional<storage::StoredValue> stored = store_.get(shard, name);
+    if (auto reminder = stored ? Reminder::of({shard, name, stored->version, stored->value}) : std::nullopt) {
+      reminders.push_back(std::move(*reminder));
+    }
+  }
+  dht::WriteOptions options = while_leading(led);
+  options.background = false;
+  options.past_guards = true;
+  std::vector<Task<bool>> writes;
+  bool all_answered = true;
+  dht::ReadSession session(
+      dht_.reads(), clock_.now() + kReadTime, [&](uint64_t i, std::optional<std::string_view> answer) {
+        all_answered &= answer.has_value();
+        if (answer && ByteReader(*answer).read<dht::Version>() < (*reminders[i].entries.begin()).version) {
+          writes.push_back(save(reminders[i].entries, options));
+        }
+      });
+  for (size_t i = 0; i < reminders.size(); ++i) {
+    session.add(kVersionService, (*reminders[i].entries.begin()).key, reminders[i].listing_name, i);
+  }
+  co_await session.finish();
+  co_return std::ranges::all_of(co_await when_all(clock_, std::move(writes)), std::identity()) && all_answered;
 }
 
 // A later entry stays. It is the last copy of what the publisher gave, since the record has lost that.

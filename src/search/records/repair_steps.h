@@ -19,11 +19,14 @@ struct RepairCounters {
   uint64_t lists_swept = 0;
 };
 
+using EntryId = std::pair<dht::Key, std::string>;
+
 // What one step has to do for some of this peer's keys.
 struct RepairLoad {
   std::vector<ImageId> images;
   std::vector<index::WantedPosting> postings;
   std::vector<index::Word> words;
+  std::vector<EntryId> catalogue_entries;
 
   // Unless it was the last to be added.
   void add(ImageId id) {
@@ -53,6 +56,9 @@ class RepairSteps {
 
  private:
   Task<bool> announce_names(dht::Key led, std::vector<ImageId> images);
+  Task<bool> remind_records(dht::Key led, std::vector<EntryId> catalogue_entries);
+  // False if it must be repeated.
+  Task<bool> remind_some(dht::Key led, std::span<const EntryId> catalogue_entries);
   Task<bool> enter_listings(dht::Key led, std::vector<ImageId> images);
   Task<bool> end_revived(dht::Key led, std::vector<ImageId> images, dht::Era era);
   Task<bool> merge_edits(std::vector<ImageId> images, dht::Era era);

@@ -439,6 +439,12 @@ TEST_F(LostRecordAndSlowCalendar, ARestoreUndoesNoRemoval) {
   EXPECT_EQ(network.texts(number), Texts());
 }
 
+TEST_F(LostRecordAndSlowCalendar, ARestoreUndoesNoRemovalById) {
+  EXPECT_EQ(network.remove(kOurs, id_of(picture(number)))->removed, 1);
+  network.restore(backup);
+  EXPECT_EQ(network.texts(number), Texts());
+}
+
 TEST_F(LostRecordAndSlowCalendar, ARestoreUndoesNoPublish) {
   network.add(number, {.name = name, .title = "new"});
   network.restore(backup);
@@ -451,17 +457,14 @@ TEST_F(LostRecordAndSlowCalendar, ARestoreUndoesNoReplacement) {
   EXPECT_EQ(network.texts(number), Texts());
 }
 
-// An open bug: journal/bugs/lost-record-forgets-its-removal.md
 TEST_F(LostRecord, ACarefulPublishUndoesNoRemovalThatTheCatalogueHas) {
   network.end(number);
   lose();
   ASSERT_TRUE(network.counts_as_removed(name));
   network.publish(kOurs, picture(number), {.name = name, .unless_removed = true});
-  const bool is_back = !network.texts(number).empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_back), "is_back");
+  EXPECT_EQ(network.texts(number), Texts());
 }
 
-// An open bug: journal/bugs/lost-record-forgets-its-removal.md
 TEST_F(LostRecord, ARestoreUndoesNoRemovalThatTheCatalogueHasUnderALaterName) {
   const auto holders_of_entry = [&](const std::string& of) {
     const auto slot = layout::Slot::of(network.node(kOurs).publisher().id(), of);
@@ -483,17 +486,21 @@ TEST_F(LostRecord, ARestoreUndoesNoRemovalThatTheCatalogueHasUnderALaterName) {
   network.end(number);
   lose_and_restore();
   ASSERT_TRUE(network.counts_as_removed(later));
-  const bool is_back = !network.texts(number).empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_back), "is_back");
+  EXPECT_EQ(network.texts(number), Texts());
 }
 
-// An open bug: journal/bugs/removed-lost-listing-stays-listed.md
 TEST_F(LostRecord, ARemovalByIdEndsItsCatalogueEntry) {
   lose();
   network.end(number);
+  EXPECT_EQ(network.catalogue(), Texts());
   network.world.run_for(RecordNetwork::kTidyTime);
-  const bool is_listed = !network.catalogue().empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_listed), "is_listed");
+  EXPECT_EQ(network.catalogue(), Texts());
+}
+
+TEST_F(LostRecord, CanBePublishedCarefullyIfItWasNotRemoved) {
+  lose();
+  network.add(number, {.name = name, .unless_removed = true});
+  EXPECT_EQ(network.texts(number), Texts{name + "=old"});
 }
 
 TEST_F(LostRecord, MakesABackupFail) {
@@ -573,6 +580,18 @@ TEST(LostTexts, AreKeptWhenTheImageIsPublishedInTheNewNetwork) {
   fresh.add(1, {.name = "a"});
   EXPECT_EQ(fresh.texts(1), Texts{"a=kept"});
   EXPECT_EQ(fresh.thumbnail(1), "");
+}
+
+TEST(LostTexts, GoWithARemovalById) {
+  BackedUpNetwork network;
+  network.add(1, {.name = "a", .title = "private"});
+  const Backup backup = network.back_up();
+  BackedUpNetwork fresh(2);
+  fresh.restore(without_records(backup));
+  fresh.end(1);
+  EXPECT_EQ(fresh.catalogue(), Texts());
+  fresh.restore(backup);
+  EXPECT_EQ(fresh.texts(1), Texts());
 }
 
 TEST(LostTexts, FromBeforeStampsYieldToNoOthersOfThatTime) {

@@ -5,6 +5,8 @@
 
 #include "dht/directory/directory.h"
 #include "index/postings/ending.h"
+#include "search/records/new_record.h"
+#include "search/records/statement.h"
 #include "tests/search/records/record_network.h"
 
 namespace mosaic::search {
@@ -251,6 +253,33 @@ TEST_P(AfterRecovery, AnOldCopyRevivesNoImageWhoseRemovalTheCatalogueKept) {
   EXPECT_FALSE(network.publish(asked, made_up_image(numbers[0]), careful));
 }
 
+TEST_P(AfterRecovery, ALostRecordDeniesNoRemovalWhileTheCataloguesHaveYetToRemindIt) {
+  doomed = range_apart_from_postings();
+  const uint32_t number = publish(true, false, 1).front();
+  const ImageId id = id_of(made_up_image(number));
+  const NewRecord record = NewRecord::of(made_up_image(number));
+  CopiedItem under_former_name;
+  record.add_to(under_former_name.entries, dht::Version{2});
+  add_listing(under_former_name.entries, PublisherKey(RecordNetwork::kOurKey), record, dht::Version{2},
+              {.label = {.name = "former"}, .stamp = Stamp{1}});
+  ASSERT_TRUE(network.remove(kOurs, id));
+  for (size_t peer = 0; peer < RecordNetwork::kHolders; ++peer) {
+    network.node(peer).dht().reads().withhold(kVersionService, [this](dht::Key) { return is_doomed_range_shut; });
+  }
+  lose_doomed_range();
+
+  for (const Failure::Kind expected : {Failure::Kind::busy, Failure::Kind::not_found}) {
+    const auto careful = network.publish(asked, made_up_image(number), {.name = "renamed", .unless_removed = true});
+    ASSERT_FALSE(careful);
+    EXPECT_EQ(careful.failure().kind, expected);
+    const Outcome<Absorbed> restored = world.run(node().restorer().absorb(under_former_name, soon()));
+    EXPECT_EQ(!restored, is_doomed_range_shut);
+    EXPECT_FALSE(is_live(number));
+    is_doomed_range_shut = false;
+    world.run_for(30s);
+  }
+}
+
 TEST_P(AfterRecovery, TwoSurvivorsShowWhatTheyHaveExceptWhatTheirCatalogueHasRemoved) {
   doomed = range_apart_from_postings();
   const uint32_t removed = publish(true, false, 1).front();
@@ -474,6 +503,27 @@ TEST_P(AfterRecovery, ALostRecordLeavesItsEntryButNoPostings) {
   EXPECT_EQ(listed_as_lost(), names_of({lost.begin() + 3, lost.end()}));
 }
 
+TEST_P(AfterRecovery, AListingWhoseRecordSurvivesOnlyInPartIsLost) {
+  doomed = range_apart_from_postings();
+  const uint32_t number = publish(true, false, 1).front();
+  const ImageId id = id_of(made_up_image(number));
+  dht::Batch before_the_summary;
+  network.node(network.holders_of(id).front()).store().scan(id.key, "a", id.key, [&](const dht::Entry& entry) {
+    if (entry.name.front() < layout::kSummaryKind) {
+      before_the_summary.add(entry);
+    }
+    return true;
+  });
+  lose_doomed_range();
+  world.run(node().dht().write(before_the_summary, {.past_guards = true}));
+  world.run_for(kRepairTime);
+  ASSERT_FALSE(is_live(number));
+  EXPECT_EQ(listed_as_lost(), names_of({number}));
+  EXPECT_TRUE(network.publish(asked, made_up_image(number), {.name = name_of(number), .unless_removed = true}));
+  EXPECT_TRUE(is_live(number));
+  EXPECT_EQ(listed(&Label::title), std::set<std::string>{"old"});
+}
+
 TEST_P(AfterRecovery, NoLiveImageLosesAPostingMeanwhile) {
   doomed = range_apart_from_postings();
   const std::vector<uint32_t> numbers = publish(true, false, 96);
@@ -585,6 +635,23 @@ TEST_P(AfterRecovery, AWriteBeforeTheRepairKeepsWhatOnlyTheCatalogueKnows) {
     EXPECT_EQ(item.label.rights, "CC0") << item.label.name;
     EXPECT_EQ(item.label.title, item.label.name == name_of(numbers[3]) ? "" : "corrected") << item.label.name;
   }
+}
+
+TEST(RecoveryOfHundredsOfRanges, EndsAtAFewSurvivors) {
+  constexpr size_t kSurvivors = 4;
+  constexpr size_t kMoreHolders = 193;
+  RecordNetwork network(1, kMoreHolders);
+  for (size_t peer = kSurvivors; peer <= RecordNetwork::kTheirs + kMoreHolders; ++peer) {
+    network.crash(peer);
+  }
+  network.world.run_for(15s);
+  const dht::Recovery recovery = network.world.run(network.node(0).dht().force_recovery());
+  ASSERT_GE(recovery.rebuilt.size(), 500);
+  network.world.run_for(1min);
+  for (size_t peer = 0; peer < kSurvivors; ++peer) {
+    EXPECT_FALSE(network.node(peer).is_mending());
+  }
+  EXPECT_TRUE(network.publish(0, made_up_image(1), {.name = "a", .unless_removed = true}));
 }
 
 }  // namespace

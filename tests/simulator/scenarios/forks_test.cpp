@@ -106,6 +106,8 @@ TEST_F(LateRecovery, LeavesACopyInPlaceUntilThereIsRoomToSetItAside) {
     EXPECT_TRUE(is_overruled(holder));
     EXPECT_GT(holder->node->store().list_length(index::kFirstWord), 0);
     EXPECT_FALSE(holder->answers_for(index::kFirstWord));
+    // That makes searches partial, whichever words they ask.
+    EXPECT_TRUE(recoverer->node->dht().directory().peers().owing_records().contains(holder->node->dht().self().id));
     holder->host.disk().set_capacity(simulated::MemoryDisk::kDefaultCapacity);
   }
 }

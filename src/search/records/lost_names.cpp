@@ -1,0 +1,74 @@
+#include "search/records/lost_names.h"
+
+#include "search/records/catalogue_entry.h"
+#include "search/records/statement.h"
+
+namespace mosaic::search {
+
+namespace {
+
+// More than a publisher can have on one image.
+constexpr size_t kMostLostNames = 4096;
+
+}  // namespace
+
+std::optional<Reminder> Reminder::of(const dht::Entry& catalogue_entry) {
+  const std::optional<dht::Batch> statement = statement_in_catalogue(catalogue_entry);
+  if (!statement) {
+    return std::nullopt;
+  }
+  const layout::ParsedName stated = *layout::parse_name(*statement->begin());
+  const layout::Slot slot{*stated.publisher, ByteReader(catalogue_entry.name.substr(1)).read<layout::Tag>()};
+  Reminder reminder{.listing_name = layout::slot_name(layout::kListingKind, stated.id, slot)};
+  if (!is_tombstone(*statement->begin())) {
+    reminder.entries.add({stated.id.key, layout::Seal{stated.id, slot}.name(), catalogue_entry.version, {}});
+    return reminder;
+  }
+  reminder.entries = *statement;
+  if (!stated.name) {
+    reminder.entries.add({stated.id.key, reminder.listing_name, catalogue_entry.version, {}});
+  }
+  return reminder;
+}
+
+std::vector<layout::Tag> lost_names(storage::DiskStore& store, ImageId id, layout::Tag publisher) {
+  std::vector<layout::Tag> names;
+  store.scan_names(layout::kSealKind, id.key, id.key, [&](const dht::Entry& entry) {
+    const auto seal = layout::Seal::parse(entry);
+    if (seal.id == id && seal.slot.publisher == publisher && (names.empty() || names.back() != seal.slot.name) &&
+        store.version_of(id.key, layout::slot_name(layout::kListingKind, id, seal.slot)) < entry.version) {
+      names.push_back(seal.slot.name);
+    }
+    return names.size() < kMostLostNames;
+  });
+  return names;
+}
+
+Task<std::optional<std::map<layout::Tag, wire::Statement>>> read_listed(dht::Reads* reads, ImageId id,
+                                                                        layout::Tag publisher,
+                                                                        std::vector<layout::Tag> names, Time deadline) {
+  std::map<layout::Tag, wire::Statement> listed;
+  if (names.empty()) {
+    co_return listed;
+  }
+  bool all_answered = true;
+  const auto entry_name = [&](size_t i) {
+    return layout::catalogue_name(layout::kCatalogueKind, id, {publisher, names[i]});
+  };
+  dht::ReadSession session(*reads, deadline, [&](uint64_t i, std::optional<std::string_view> answer) {
+    all_answered &= answer.has_value();
+    ByteReader reader(answer.value_or(""));
+    const auto version = reader.read<dht::Version>();
+    const auto statement = statement_in_catalogue({.name = entry_name(i), .version = version, .value = reader.rest()});
+    if (statement && !is_tombstone(*statement->begin())) {
+      listed[names[i]] = *parse_statement((*statement->begin()).value);
+    }
+  });
+  for (size_t i = 0; i < names.size(); ++i) {
+    session.add(kCatalogueEntryService, layout::catalogue_key(id, {publisher, names[i]}), entry_name(i), i);
+  }
+  co_await session.finish();
+  co_return all_answered ? std::optional(std::move(listed)) : std::nullopt;
+}
+
+}  // namespace mosaic::search
