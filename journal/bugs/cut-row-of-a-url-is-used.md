@@ -13,3 +13,5 @@ Without the last two conditions, tables of URLs without endings would fail. So a
 **Cost.** None.
 
 **Test.** `test_a_row_that_a_line_break_has_cut_is_not_used`, which failed before.
+
+**A regression,** found by the tester of these fixes, a model. A query hid a picture's ending, so short rows of signed URLs from two sites passed for a cut. The ending is now read without it, and `test_short_rows_of_signed_pictures_from_two_sites_are_no_cut` failed before.

@@ -11,3 +11,5 @@
 **Cost.** One more request for each new part.
 
 **Test.** `test_no_part_brings_back_what_was_taken_of_the_whole`, which failed before.
+
+**A gap,** found by the tester of these fixes, a model. A withdrawal counted only if a sync had noted it before the whole's listing ended. The tombstone's flag now counts too, and that case of the test failed before.

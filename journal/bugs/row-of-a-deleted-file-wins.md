@@ -16,3 +16,5 @@ To refuse bare names wherever other rows fit files at the top would need no note
 **Cost.** None.
 
 **Test.** `tests/app/manifest_test.cpp`: `MatchesRowsToFilesOrSaysWhyNot`. It failed before the fix.
+
+**A gap,** found by the tester of these fixes, a model. Only the same manifest's claims counted, and dated exports have another name each time. Any manifest's now count.

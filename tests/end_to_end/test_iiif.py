@@ -125,8 +125,8 @@ def test_only_the_part_that_a_canvas_shows_is_published(sync, client, scan):
         assert client.search(file).results[0].listings[0].title == region
 
 
-@pytest.mark.parametrize("wish", ["removed", "withdrew"])
-def test_no_part_brings_back_what_was_taken_of_the_whole(sync, peer, client, scan, site, wish):
+@pytest.mark.parametrize(("wish", "is_replaced"), [("removed", False), ("withdrew", False), ("withdrew", True)])
+def test_no_part_brings_back_what_was_taken_of_the_whole(sync, peer, client, scan, site, wish, is_replaced):
     whole = image(1, service=[{"id": "SITE/scan", "type": "ImageService3"}])
     sync(top=manifest(canvas("a", whole)))
     (listing,) = client.listings()
@@ -134,6 +134,8 @@ def test_no_part_brings_back_what_was_taken_of_the_whole(sync, peer, client, sca
         client.remove(listing.id)
     else:
         client.edit(listing.id, name=listing.name, thumbnail=False)
+    if is_replaced:
+        client.publish("www/2.tif", name=listing.name, replace=True, thumbnail=True)
     before = list(client.listings())
     part = scan("www/scan/0,0,5,5/max/0/default.jpg", 5)
     top = manifest(canvas("a", whole | {"id": "SITE/1.tif#xywh=0,0,5,5"}))

@@ -135,6 +135,13 @@ def test_a_row_that_is_cut_just_before_a_link_is_not_used(peer, client, site, is
         assert sorted((one.title, one.rights) for one in client.listings()) == [("Harbour", "InC"), ("Mill", "CC0")]
 
 
+def test_short_rows_of_signed_pictures_from_two_sites_are_no_cut(peer, client, site):
+    other = site.url.replace("127.0.0.1", "localhost")
+    Path("m.csv").write_text(f"file,title,rights\n{site.url}/1.tif?sig=1,Harbour\n{other}/2.tif?sig=2,Mill\n")
+    peer.run("publish", "--manifest", "m.csv")
+    assert titles(client) == ["Harbour", "Mill"]
+
+
 def test_no_password_or_signature_is_published_and_no_local_file_is_fetched(peer, client, site):
     peer.run("publish", site.url.replace("//", "//ann:secret@") + "/1.tif?signature=secret")
     (listing,) = client.listings()

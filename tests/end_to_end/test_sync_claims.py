@@ -161,8 +161,8 @@ def test_the_row_of_a_deleted_file_publishes_no_namesake(peer, client, scan, col
     published = {listing.id for listing in client.listings()}
     Path("f/1.tif").unlink()
     Path("f/2.tif").rename("f/prints/2.tif")
-    for _ in range(2):
-        refusal = peer.run(*sync, check=False)
+    for manifest in ("m.csv", "m.csv", shutil.copy("m.csv", "later.csv")):
+        refusal = peer.run(*sync[:-1], manifest, check=False)
         assert refusal.returncode == 1 and refusal.stderr.count("add its folder") == 1
         assert {listing.id for listing in client.listings()} == published
     Path("m.csv").write_text(Path("m.csv").read_text().replace("1.tif", "loans/1.tif"))

@@ -165,7 +165,8 @@ void require_no_surplus_cells(std::span<const CsvRow> table) {
 std::vector<size_t> lines_it_may_belong_to(std::span<const CsvRow> table, size_t index, size_t file_position) {
   const std::vector<std::string>& cells = table[index].cells;
   const size_t width = table.front().cells.size();
-  const fs::path file = file_position < cells.size() ? cells[file_position] : "";
+  const std::string cell = file_position < cells.size() ? cells[file_position] : "";
+  const fs::path file = cell.substr(0, cell.find_first_of("?#", cell.find("://")));
   if (has_image_ending(file) || vision::is_ending_of_unread_format(lower_case(file.extension().string()))) {
     return {};
   }

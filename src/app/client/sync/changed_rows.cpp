@@ -7,9 +7,10 @@
 namespace mosaic::app::client::sync {
 namespace {
 
-std::vector<ImageId> images_from(const Survey& survey, Place manifest, const std::string& name, Place place) {
+// By the row of any manifest, since each export may have another name.
+std::vector<ImageId> images_from(const Survey& survey, const std::string& name, Place place) {
   std::vector<ImageId> images;
-  const auto is_its = [&](const Claim& claim) { return claim.manifest == manifest && claim.place == place; };
+  const auto is_its = [&](const Claim& claim) { return claim.manifest != Place{} && claim.place == place; };
   for (const Entry& entry : survey.named(tag_of(name))) {
     if (entry.note && std::ranges::any_of(entry.note->claims, is_its)) {
       images.push_back(entry.key.image);
@@ -19,9 +20,9 @@ std::vector<ImageId> images_from(const Survey& survey, Place manifest, const std
 }
 
 void require_no_row_of_namesake(const File& file, const std::string& name, Place place, const Survey& survey) {
-  const std::vector<ImageId> images = images_from(survey, file.manifest, name, place);
+  const std::vector<ImageId> images = images_from(survey, name, place);
   const bool has_moved = std::ranges::find_first_of(file.pages, images, &Page::is) != file.pages.end();
-  if (!images.empty() && !has_moved && images_from(survey, file.manifest, file.name, file.place).empty()) {
+  if (!images.empty() && !has_moved && images_from(survey, file.name, file.place).empty()) {
     throw Rejected("bad_request",
                    "its row was that of another file of that name, which is gone. Delete the row, or add its folder if "
                    "it is for this file");
@@ -40,7 +41,7 @@ void require_public_whole(const File& file, const std::string& name_of_whole, co
   survey.read_endings(peer, whole);
   const std::vector<Entry> wholes = survey.named(tag_of(name_of_whole));
   const auto was_withdrawn = [](const Entry& one) {
-    return one.live ? is_withdrawn(one) : one.note && one.note->is_withdrawn;
+    return one.live ? is_withdrawn(one) : one.ended_withdrawn || (one.note && one.note->is_withdrawn);
   };
   if (std::ranges::any_of(wholes, &Entry::is_removed)) {
     throw Rejected("bad_request",
