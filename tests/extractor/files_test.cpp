@@ -61,6 +61,7 @@ TEST_F(Files, ALossyJpegXlHasTheFeaturesOfAProcessorWithoutVectors) {
 
   std::set<std::vector<vision::Descriptor>> former;
   for (vision::Reading reading{.version = 4};
+       reading.instruction_sets_left_out < 8 &&
        std::holds_alternative<vision::Features>(extractor_.extract(file, reading));
        ++reading.instruction_sets_left_out) {
     former.insert(features_in(extractor_.extract(file, reading)).descriptors);

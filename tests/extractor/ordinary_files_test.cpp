@@ -1,4 +1,6 @@
 // Files of phones, cameras and Photoshop give the very features of the plain picture in them.
+#include <jxl/encode_cxx.h>
+
 #include "extractor/formats/heif_mending.h"
 #include "tests/extractor/heic_files.h"
 
@@ -193,6 +195,43 @@ TEST_F(OrdinaryFiles, AHeicPanoramaMayBeWiderThan16384Pixels) {
     heic.tiles.push_back(heic.tiles[draw() % 3]);
   }
   EXPECT_EQ(features_in(extractor_.extract(heic.file())).width, 16'896);
+}
+
+TEST_F(OrdinaryFiles, TilesThatAreNotMarkedAsHiddenAreNoPages) {
+  const std::string plain = TiledHeic(discs(1, 380, 190)).file();
+  std::string file = plain;
+  for (size_t at = file.rfind("iinf"); (at = file.find("infe", at + 1)) != std::string::npos;) {
+    file[at + 7] = 0;
+  }
+  expect_same(file, plain);
+  EXPECT_EQ(features_in(extractor_.extract(file, {.version = 4})).paging.pages, 3);
+}
+
+TEST_F(OrdinaryFiles, ALosslessHdrJpegXlIsNotBlack) {
+  const JxlEncoderPtr encoder = JxlEncoderMake(nullptr);
+  JxlBasicInfo info{};
+  JxlEncoderInitBasicInfo(&info);
+  info.xsize = painting_.width();
+  info.ysize = painting_.height();
+  info.uses_original_profile = JXL_TRUE;
+  JxlEncoderSetBasicInfo(encoder.get(), &info);
+  JxlColorEncoding colours{};
+  JxlColorEncodingSetToSRGB(&colours, JXL_FALSE);
+  colours.transfer_function = JXL_TRANSFER_FUNCTION_PQ;
+  JxlEncoderSetColorEncoding(encoder.get(), &colours);
+  JxlEncoderFrameSettings* frame = JxlEncoderFrameSettingsCreate(encoder.get(), nullptr);
+  JxlEncoderSetFrameLossless(frame, JXL_TRUE);
+  // The white of paper is at 58%.
+  const VImage values = (painting_ * 0.58).cast(VIPS_FORMAT_UCHAR).copy_memory();
+  const JxlPixelFormat format{.num_channels = 3, .data_type = JXL_TYPE_UINT8};
+  std::string file(VIPS_IMAGE_SIZEOF_IMAGE(values.get_image()), 0);
+  JxlEncoderAddImageFrame(frame, &format, values.data(), file.size());
+  JxlEncoderCloseInput(encoder.get());
+  auto* next = reinterpret_cast<uint8_t*>(file.data());
+  size_t room = file.size();
+  ASSERT_EQ(JxlEncoderProcessOutput(encoder.get(), &next, &room), JXL_ENC_SUCCESS);
+  file.resize(file.size() - room);
+  EXPECT_GT(VImage::new_from_buffer(features_in(extractor_.extract(file)).thumbnail, "").avg(), 60);
 }
 
 TEST_F(OrdinaryFiles, AHeicMayHaveAnyOfItsFormatsBrands) {

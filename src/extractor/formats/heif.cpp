@@ -96,7 +96,7 @@ Picture read_as_it_is(std::string_view file, Wish wish) {
 }  // namespace
 
 Picture read_heif(std::string_view file, Wish wish) {
-  const std::optional<std::string> mended = mended_heif(file);
+  const std::optional<std::string> mended = mended_heif(file, wish.version);
   try {
     return read_as_it_is(mended ? *mended : file, wish);
   } catch (const vips::VError& error) {

@@ -33,10 +33,14 @@ std::vector<ItemEntry> entries_in(ByteReader meta) {
   std::vector<ItemEntry> entries;
   while (!boxes.done()) {
     ByteReader entry = next_box(boxes, "infe");
-    const uint64_t head = read_number(entry, 4);
-    const uint64_t item = read_number(entry, (head >> 24) < 3 ? 2 : 4);
+    const uint64_t version = read_number(entry, 3) >> 16;
+    const std::string_view last_flags = entry.take(1);
+    const uint64_t item = read_number(entry, version < 3 ? 2 : 4);
     entry.take(2);
-    entries.push_back({.item = item, .type = entry.take(4), .is_hidden = (head & 1) != 0});
+    entries.push_back({.item = item,
+                       .type = entry.take(4),
+                       .is_hidden = !last_flags.empty() && (last_flags[0] & 1) != 0,
+                       .last_flags = last_flags});
   }
   return entries;
 }

@@ -27,6 +27,8 @@ struct ItemEntry {
   uint64_t item = 0;
   std::string_view type;
   bool is_hidden = false;
+  // The byte whose lowest bit says so.
+  std::string_view last_flags;
 };
 std::vector<ItemEntry> entries_in(ByteReader meta);
 

@@ -27,7 +27,7 @@ struct Items {
 
 Items read_items(ByteReader meta) {
   Items items;
-  for (const auto& [item, type, is_hidden] : entries_in(meta)) {
+  for (const auto& [item, type, is_hidden, last_flags] : entries_in(meta)) {
     if (type == "hvc1" || type == "av01") {
       items.coded[item].codec = type == "hvc1" ? CodedItem::Codec::hevc : CodedItem::Codec::av1;
     }

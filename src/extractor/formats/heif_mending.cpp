@@ -72,12 +72,42 @@ void leave_out_tone_maps(ByteReader meta, std::vector<Change>& changes) {
   }
 }
 
+// A grid's tiles need not be marked as hidden, and libheif then takes each for a picture.
+void hide_tiles(ByteReader meta, std::vector<Change>& changes) {
+  const std::vector<ItemEntry> entries = entries_in(meta);
+  std::set<uint64_t> grids;
+  for (const ItemEntry& entry : entries) {
+    if (entry.type == "grid") {
+      grids.insert(entry.item);
+    }
+  }
+  std::set<uint64_t> tiles;
+  for (const References references = references_in(meta); const auto& [type, from, to] : references.all) {
+    if (type == "dimg" && grids.contains(from)) {
+      tiles.insert(to.begin(), to.end());
+    }
+  }
+  ByteReader primary = next_box(meta, "pitm");
+  // Then the grid is only an overview of the file's pictures.
+  if (tiles.contains(read_number(primary, read_version(primary) == 0 ? 2 : 4))) {
+    return;
+  }
+  for (const ItemEntry& entry : entries) {
+    if (!entry.is_hidden && !entry.last_flags.empty() && tiles.contains(entry.item)) {
+      changes.push_back({entry.last_flags, "\1"});
+    }
+  }
+}
+
 }  // namespace
 
-std::optional<std::string> mended_heif(std::string_view file) {
+std::optional<std::string> mended_heif(std::string_view file, uint32_t version) {
   std::vector<Change> changes;
   put_sizes_before_turns(meta_of(file), changes);
   leave_out_tone_maps(meta_of(file), changes);
+  if (version > 4) {
+    hide_tiles(meta_of(file), changes);
+  }
   if (changes.empty()) {
     return std::nullopt;
   }

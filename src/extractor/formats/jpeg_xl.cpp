@@ -88,9 +88,15 @@ Picture read_jpeg_xl(std::string_view file, Wish wish) {
   }
   const JxlPixelFormat format{.num_channels = info.num_color_channels + (info.alpha_bits > 0 ? 1 : 0),
                               .data_type = JXL_TYPE_UINT8};
+  // That profile has its white at 10,000 nits, and would make any picture nearly black.
+  JxlColorEncoding colours{};
+  const bool is_hdr = wish.version > 4 &&
+                      JxlDecoderGetColorAsEncodedProfile(decoder, &format, JXL_COLOR_PROFILE_TARGET_DATA, &colours) ==
+                          JXL_DEC_SUCCESS &&
+                      colours.transfer_function == JXL_TRANSFER_FUNCTION_PQ;
   std::vector<uint8_t> icc;
-  if (size_t size = 0;
-      JxlDecoderGetICCProfileSize(decoder, &format, JXL_COLOR_PROFILE_TARGET_DATA, &size) == JXL_DEC_SUCCESS) {
+  if (size_t size = 0; !is_hdr && JxlDecoderGetICCProfileSize(decoder, &format, JXL_COLOR_PROFILE_TARGET_DATA, &size) ==
+                                      JXL_DEC_SUCCESS) {
     icc.resize(size);
     require(JxlDecoderGetColorAsICCProfile(decoder, &format, JXL_COLOR_PROFILE_TARGET_DATA, icc.data(), size));
   }
