@@ -127,3 +127,9 @@ def test_the_photograph_outlasts_its_cut_out_whose_former_id_it_has(peer, by_syn
     assert [listing["id"] for listing in peer.catalogue()] == [former] * 2
     peer.must("remove", "scans/a.psd")
     assert [Path(name).stem for name, _ in listed(peer)] == ["whole"]
+
+
+def test_it_stays_blocked(peer):
+    peer.must("block", "--image", published_formerly(peer, "a.jxl"), "--reason", "a complaint")
+    assert "blocked" in peer.run("publish", "scans").stderr
+    assert not peer.listings_of("scans/a.jxl")

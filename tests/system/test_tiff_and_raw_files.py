@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 from PIL import Image
 
-from .marks import require
+from .marks import open_bug, require
 from .peers import patiently
 from .pictures import detailed, encoded, picture, rescan, save
 
@@ -302,3 +302,11 @@ def test_different_pages_that_halve_in_size_are_all_published(site):
     save("album.tif", *(detailed(page, (300, 220)).resize((2400 >> page, 1760 >> page)) for page in range(4)))
     peer.must("publish", "album.tif")
     assert len(peer.catalogue()) == 4
+
+
+@open_bug("pages-that-halve-pass-for-a-pyramid")
+def test_a_page_that_continues_a_pyramids_sizes_is_published(site):
+    peer = site.found(3)[0]
+    save("album.tif", *(detailed(page // 3, (300, 220)).resize((2400 >> page, 1760 >> page)) for page in range(4)))
+    peer.must("publish", "album.tif")
+    assert len(peer.catalogue()) == 2

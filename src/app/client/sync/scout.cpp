@@ -61,6 +61,14 @@ Scout::Scout(Selection& selection, const Run& run, const Holdings& holdings, Sur
     PeerClient peer(workers.options());
     return survey.has_unnoted_wishes(peer);
   });
+  blocked_images_ = std::async(std::launch::deferred, [&workers] {
+    const Json answer = PeerClient(workers.options()).call({.target = "/v1/blocks"}, "blocks");
+    std::set<std::string> ids;
+    for (const Json& block : answer.at("blocks")) {
+      ids.insert(block.value("image", ""));
+    }
+    return ids;
+  });
 }
 
 bool Scout::explore(BatchWorker& worker, size_t position) {
@@ -205,6 +213,9 @@ bool Scout::read_former_ids(BatchWorker& worker, size_t position) {
   std::erase_if(*contents.former_ids, [&](const FormerId& former) {
     if (has_page(file, former.id)) {
       return false;
+    }
+    if (contents.is_revised && blocked_images_.get().contains(former.id.text())) {
+      throw Rejected("forbidden", "the stewards have blocked this image, under its former id " + former.id.text());
     }
     survey_.read_record(worker.peer, former.id);
     survey_.note_picture(former.id);

@@ -52,9 +52,10 @@ class Scout {
   // Those that a sync has noted with this version of the features.
   std::set<Collection> synced_;
   bool has_unnoted_thumbnails_ = false;
-  // These two are worked out by the first thread that asks.
+  // These are worked out by the first thread that asks.
   std::shared_future<Looks::Index> watched_;
   std::shared_future<bool> has_unnoted_wishes_;
+  std::shared_future<std::set<std::string>> blocked_images_;
 };
 
 }  // namespace mosaic::app::client::sync
