@@ -20,6 +20,7 @@ The flag also tells the cache of URLs to keep the whole file. It kept only the f
 - **A former id can be another file's present one.** That of a cut-out is the whole photograph's, so removing the PSD would remove the photograph. A listing that a sync has noted under version 5 is therefore no former one. Nor is one whose name has another format's ending, if the file is a PSD.
   Two cut-outs of one photograph that no sync has seen since still go together, as they did in 0.5.0.
 - **A new page has no former id.** The first sync would have published the later pages of a removed album, and the thumbnails of a withdrawn one. They follow the first page.
+- **A block names one id.** The first sync would have moved a blocked listing to its new one, so it now reads the blocks.
 - **A peer outlives its package,** and then starts the new extractor. So the request keeps its size, with the new number in the upper half of the version, and the flag is never set for version 4.
 - New refusals hold only from version 5, so a damaged file that was published can still be removed by its file.
 

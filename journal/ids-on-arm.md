@@ -70,7 +70,7 @@ We had written that neither library can be told to round as on amd64. The compil
 | refuse those formats on Arm | Takes away what works on a network of Arm alone |
 | **private builds in the package for Arm** | No id changes on amd64, and no code of theirs is ours. Debian's security updates reach them only with a new package, but they run confined |
 
-Of 132 files in 17 forms, in qemu's user mode, 61 had the id of amd64 with Debian's builds, and 129 with our four decoders. The last three were TIFFs in JPEG 2000, whose colours libvips converts, so libvips is built too, and Little CMS with it.
+Of 132 files in 17 forms, in qemu's user mode, 61 had the id of amd64 with Debian's builds, and 129 with our four decoders. The last three were TIFFs in JPEG 2000, whose colours libvips converts, so libvips is built too, and Little CMS with it. Then all of 204 files in 26 forms agreed.
 `mosaic-extract-former` is the same program with Debian's builds. It gives the former ids.
 
 Two traps: OpenJPEG's release build has `-ffast-math`. And Meson gave libvips a search path of its own, which made it load Debian's libwebp again.
