@@ -172,8 +172,9 @@ Task<Census> take_census(Clock* clock, transport::Rpc* rpc, const dht::Directory
   census.is_current = routes.has_passed(census.answered);
   census.may_lack_members = has_silent_stretch(census, routes);
   std::set<dht::PeerId> unknown = routes.holders();
-  for (const Sighting& seen : census.roll) {
+  for (Sighting& seen : census.roll) {
     unknown.erase(seen.peer);
+    seen.holds |= seen.role == Role::hold && routes.holders().contains(seen.peer) ? 1 : 0;
   }
   if (!unknown.empty()) {
     census.unknown_holder = *unknown.begin();

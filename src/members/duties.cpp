@@ -99,7 +99,9 @@ void Duties::note_refusal() {
   if (last_moment_.pending()) {
     return;
   }
-  if (ending_.size() == 0 && !peer_.dht.status().ranges.empty()) {
+  if (ending_.size() == 0 && papers_.has_a_better_card()) {
+    ending_.spawn(start_again());
+  } else if (ending_.size() == 0 && !peer_.dht.status().ranges.empty()) {
     ending_.spawn(hand_over());
   }
   // Until then the others may still use the key that it has.
@@ -144,6 +146,8 @@ void Duties::end() {
             "the network's stewards have expelled this peer" + (order->reason().empty() ? "" : ": " + order->reason())};
   } else if (papers_.has_new_role()) {
     fate = {Fate::Kind::new_role, "the network has closed, so this client starts again with a key of its own"};
+  } else if (papers_.has_a_better_card()) {
+    fate = {Fate::Kind::new_role, "only one of this peer's two invites counts here, so it starts again with that"};
   }
   std::exchange(peer_.end, [](const Fate& /*again*/) {})(std::move(fate));
 }

@@ -12,7 +12,7 @@ namespace mosaic::members {
 // Why a run must end.
 struct Fate {
   enum class Kind : uint8_t {
-    // It is to start again, as a guest.
+    // It is to start again, with another card.
     new_role,
     // A new invite would let it in.
     not_admitted,

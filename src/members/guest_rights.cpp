@@ -18,6 +18,8 @@ namespace {
 namespace method = dht::method;
 
 // These belong to their own files, some of them in the layer above.
+constexpr uint8_t kAnnounceHandIn = 60;
+constexpr uint8_t kFinishAgain = 61;
 constexpr uint8_t kRestore = 62;
 constexpr uint8_t kBackUp = 63;
 constexpr uint8_t kAskAge = 76;
@@ -37,7 +39,8 @@ constexpr std::array kOpenToAll{dht::kFetchMethod.id,
                                 kAskAge,
                                 kPing,
                                 kReport};
-constexpr std::array kOpenToPublishers{method::kInquiry.id, kRestore, kBackUp, search::Deputy::kSavePostings.id};
+constexpr std::array kOpenToPublishers{
+    method::kInquiry.id, kAnnounceHandIn, kFinishAgain, kRestore, kBackUp, search::Deputy::kSavePostings.id};
 
 // Fences, marks of repairs, words' rival plans, and this layer's own.
 constexpr std::array kKindsOfHolders{search::layout::kFenceKind, search::layout::kRepairKind, 'y', kCutClaimKind,

@@ -76,12 +76,20 @@ Card Papers::standing_card(Role role) const {
 
 Card Papers::choose_card() const {
   if (credentials_.admission) {
-    return credentials_.admission->card;
+    // Its sponsor may be one only on the side of a recovery that this peer has left.
+    const Card& given = credentials_.admission->card;
+    const bool falls_back = has_joined_ && credentials_.network_secret && !ledger_.admits(given) &&
+                            ledger_.admits(standing_card(Role::hold));
+    return falls_back ? standing_card(Role::hold) : given;
   }
   const auto is_kept_to = [this](Role role) {
     return ledger_.keeps(Card{.key = signing_key_.id(), .role = role}.id());
   };
   return standing_card(is_kept_to(Role::publish) && !is_kept_to(Role::hold) ? Role::publish : Role::hold);
+}
+
+bool Papers::has_a_better_card() const {
+  return credentials_.admission && !ledger_.admits(card_) && ledger_.admits(choose_card());
 }
 
 Ledger::Verdict Papers::add(const Order& order) {

@@ -23,6 +23,8 @@ class Papers {
   const Card& lasting_card() const { return lasting_card_; }
   // The network has closed, and the next run will show that one.
   bool has_new_role() const { return lasting_card_.role != card_.role && ledger_.keeps(lasting_card_.id()); }
+  // This run's does not count, and the next run's will.
+  bool has_a_better_card() const;
   uint64_t run_number() const { return run_number_; }
   const Ledger& ledger() const { return ledger_; }
   TrafficKeys& traffic_keys() { return traffic_keys_; }

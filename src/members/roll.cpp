@@ -210,6 +210,7 @@ void Roll::forget_oldest() {
 
 Task<std::vector<Sighting>> Roll::ask(std::vector<dht::PeerInfo> holders, std::set<dht::PeerId>* answered) {
   std::vector<Sighting> all;
+  std::map<CardId, Sighting> own_words;
   size_t distinct = 0;
   co_await ask_each(&runtime_.clock, &rpc_, std::move(holders), kSightings,
                     [&](const auto& holder, std::string_view reply) {
@@ -217,6 +218,10 @@ Task<std::vector<Sighting>> Roll::ask(std::vector<dht::PeerInfo> holders, std::s
                         answered->insert(holder.id);
                       }
                       std::ranges::copy(list_in<Sighting>(reply), std::back_inserter(all));
+                      if (reply.size() >= sizeof(Sighting)) {
+                        const auto own = ByteReader(reply).read<Sighting>();
+                        own_words[own.standing.card] = own;
+                      }
                       // Three in four are repeats.
                       if (all.size() > distinct + (distinct / 4) + kMaxSightings) {
                         keep_latest_of_each(all);
@@ -224,6 +229,12 @@ Task<std::vector<Sighting>> Roll::ask(std::vector<dht::PeerInfo> holders, std::s
                       }
                     });
   keep_latest_of_each(all);
+  // The dates are from registrars' calendars, so the latest may be out of date.
+  for (Sighting& seen : all) {
+    if (const auto own = own_words.find(seen.standing.card); own != own_words.end()) {
+      seen = own->second;
+    }
+  }
   co_return all;
 }
 

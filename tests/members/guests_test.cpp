@@ -1,6 +1,7 @@
 #include "dht/context.h"
 #include "dht/gossip/fact_store.h"
 #include "dht/routing.pb.h"
+#include "search/forks/notices.h"
 #include "tests/members/community.h"
 
 namespace mosaic::members {
@@ -129,6 +130,8 @@ TEST_F(Guests, HoldersRefuseWhatARoleDoesNotAllow) {
     EXPECT_FALSE(imports(*guest));
   }
   EXPECT_TRUE(imports(peers[1]));
+  EXPECT_TRUE(asks(publisher, peers[0], search::HandInNotices::kNotice));
+  EXPECT_FALSE(asks(searcher, peers[0], search::HandInNotices::kNotice));
 }
 
 TEST_F(Guests, TheirNewsIsNotBelieved) {

@@ -37,6 +37,27 @@ class Registrars : public Community {
   Peer* other = nullptr;
 };
 
+TEST_F(Registrars, OneWithAFastDateDoesNotMakeAHolderPassForAClient) {
+  found(3);
+  const Ticket ticket = ticket_from(peers[0], {});
+  peers[1].host.clock().set_calendar_error(1h);
+  Peer& member = add();
+  member.credentials.admission = *world.run(redeem_for(member, ticket));
+  member.credentials.is_client = true;
+  start(member);
+  settle();
+  cut_power(peers[1]);
+  peers[1].host.clock().set_calendar_error(0s);
+  cut_power(member);
+  member.credentials.is_client = false;
+  start(member);
+  world.run_for(30s);
+  start(peers[1]);
+  settle();
+  const auto roll = world.run(peers[0].duties->roll().ask(peers[0].node->dht().directory().peers_near({}, 4)));
+  EXPECT_EQ(std::ranges::count(roll, 1, &Sighting::holds), 4);
+}
+
 TEST_F(Registrars, TheNetworkIsNotClosedWhileAllOfAMembersAreSilent) {
   cut_off(found_with_a_client());
   world.run_for(2min);

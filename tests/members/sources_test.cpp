@@ -129,6 +129,26 @@ TEST_F(PartedLineages, APeerThatRejoinsBringsItsBlocksButNotItsClosing) {
   EXPECT_EQ(peers[0].ledger().blocks().images.size(), 1);
 }
 
+TEST_F(PartedLineages, OneWhomALoneSponsorInvitedRejoinsByTheStandingInvite) {
+  Peer& helper = add();
+  Peer& lone = part();
+  helper.contacts = {lone.host.address()};
+  helper.credentials.admission =
+      *world.run(redeem(&helper.host.runtime(), ticket_from(lone, {}), helper.credentials.seed, lone.host.address()));
+  start(helper);
+  world.run_for(1min);
+  cut_power(lone);
+  world.fabric().heal();
+  ASSERT_TRUE(rejoin(helper, peers[0]));
+  world.run_for(10s);
+  ASSERT_EQ(helper.fate.value().kind, Fate::Kind::new_role);
+  cut_power(helper);
+  start(helper);
+  world.run_for(1min);
+  EXPECT_FALSE(helper.fate);
+  EXPECT_TRUE(asks(helper, peers[0]));
+}
+
 TEST_F(PartedLineages, AHolderThatHadNoNeedToRejoinStaysThoughItsContactPartsLater) {
   ASSERT_FALSE(rejoin(peers[3], peers[kLive]));
   Peer& lone = part_and_close();

@@ -437,6 +437,10 @@ std::optional<NextRun> run_once(PeerSettings settings, bool stands_by, Router& r
     runtime.log.info("public searches at http://" + public_server->address().text());
   }
   tasks.spawn(watch_joining(&runtime, &node, &saver));
+  if (papers.card().role == members::Role::search && node.has_copies_to_hand_in()) {
+    runtime.log.warn(
+        "a member that may only search cannot hand in its records; give --join an invite that may publish");
+  }
   RefusalWatch refusal_watch(process, node, duties.sources(), options.dht.contacts, settings.rejoin);
   runtime.log.info(fmt::format("peer at {} (UDP), web page at http://{}, token in {}, version {}",
                                options.address.text(), server.address().text(), settings.token_file.string(),
@@ -470,7 +474,7 @@ std::optional<NextRun> run_once(PeerSettings settings, bool stands_by, Router& r
   }
   if (fate && !must_end) {
     runtime.log.info(fate->reason);
-    return NextRun{.is_guest = true};
+    return NextRun{.is_guest = papers.has_new_role()};
   }
   if (!must_end && refusal_watch.has_begun_rejoining()) {
     return NextRun{.stands_by = stands_by, .is_rejoining = true};
