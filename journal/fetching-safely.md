@@ -25,6 +25,6 @@ private collection may name a public manifest. The command looks up each host, p
 
 - An intranet with public addresses, beyond this machine's own subnets.
 - What a proxy makes of a name. The command checks its own lookup, and refuses a name that it cannot look up.
-- Who wrote a CSV manifest. Its rows count as the user's word.
+- Who wrote a CSV manifest. So its rows [no longer count](bugs/manifest-row-reaches-a-private-host.md) as the user's word.
 
 The pinning has no test, since that needs a name server which changes its answer.

@@ -6,7 +6,6 @@ from pathlib import Path
 
 import pytest
 from internet import Internet, is_possible
-from system.marks import open_bug
 from test_picture_files import tiff, tiles
 
 from local_network import wait_for
@@ -61,8 +60,9 @@ def test_trust_ends_at_the_first_public_host(machine):
     assert publish(PRIVATE, PUBLIC, PRIVATE) == (False, 0)
 
 
-@open_bug("manifest-row-reaches-a-private-host")
-def test_a_row_of_a_manifest_cannot_point_to_a_private_host(machine):
+@pytest.mark.parametrize("host", ["10.1.2.3", "localhost"])
+def test_a_row_of_a_manifest_cannot_point_to_a_private_host(machine, host):
     table = machine.folder / "from-a-stranger.csv"
-    table.write_text(f"file,title\n{PRIVATE}/picture,Oak\n")
+    table.write_text(f"file,title\nhttp://{host}/picture,Oak\n")
     assert fetch(machine, "publish", "--manifest", table) == (False, 0)
+    assert fetch(machine, "publish", "--manifest", table, "--allow-host", host) == (True, 1)

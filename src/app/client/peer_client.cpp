@@ -213,6 +213,10 @@ Json PeerClient::call(const ClientRequest& request, const char* field) {
   return answer;
 }
 
+bool PeerClient::is_of_a_network_on_loopback() {
+  return is_loopback(url_.address) && get("/v1/status").value("address", "").starts_with("127.");
+}
+
 const std::string& PeerClient::publisher() {
   if (publisher_.empty()) {
     publisher_ = get("/v1/status").at("publisher");

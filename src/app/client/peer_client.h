@@ -79,6 +79,7 @@ class PeerClient {
 
   // The peer's own, in hexadecimal.
   const std::string& publisher();
+  bool is_of_a_network_on_loopback();
   // After a recovery a catalogue is partial for a while. The calls below wait for that to end, as they do for `busy`.
   // After this call they set `*is_partial` instead.
   void accept_partial_catalogues(bool* is_partial) { is_partial_ = is_partial; }

@@ -126,6 +126,12 @@ bool Destination::has_host(std::string_view name) const {
   return host == lower_case(name) || host == lower_case(part_of(fmt::format("http://{}", name), CURLUPART_HOST));
 }
 
+bool Destination::is_loopback() const {
+  return !addresses.empty() && std::ranges::all_of(addresses, [](const std::string& address) {
+    return address.starts_with("127.") || address == "[::1]";
+  });
+}
+
 Destination Destination::of(std::string_view url) {
   Destination destination{.url = part_of(url, CURLUPART_URL)};
   const std::string host = lower_case(part_of(destination.url, CURLUPART_HOST));

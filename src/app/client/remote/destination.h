@@ -24,6 +24,7 @@ struct Destination {
   static Destination of(std::string_view url);
   // However an international name is spelled.
   bool has_host(std::string_view name) const;
+  bool is_loopback() const;
   bool is_on_own_network() const { return !addresses.empty() && own_addresses == addresses.size(); }
 };
 

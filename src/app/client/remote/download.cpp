@@ -19,12 +19,13 @@ constexpr size_t kMostRedirects = 20;
 constexpr long kNotModified = 304;
 
 void require_permitted(const Link& link, const Destination& to) {
-  if (!link.is_trusted && (to.addresses.empty() || to.private_addresses > 0) &&
+  if (!link.is_trusted && !link.may_reach_loopback && (to.addresses.empty() || to.private_addresses > 0) &&
       std::ranges::none_of(link.allowed_hosts, [&](const std::string& name) { return to.has_host(name); })) {
-    throw Rejected(to.addresses.empty() ? "not_found" : "forbidden",
-                   printable(fmt::format(
-                       "a public host points to {}, which {}. To fetch from it, add --allow-host={}", to.host,
-                       to.addresses.empty() ? "has no known address" : "is on your own network", shell_word(to.host))));
+    throw Rejected(
+        to.addresses.empty() ? "not_found" : "forbidden",
+        printable(fmt::format(
+            "a manifest or a public host points to {}, which {}. To fetch from it, add --allow-host={}", to.host,
+            to.addresses.empty() ? "has no known address" : "is on your own network", shell_word(to.host))));
   }
 }
 
@@ -87,6 +88,7 @@ bool Download::fetch(Link link, const Edition& known) {
   }
   for (size_t redirects = 0; redirects <= kMostRedirects && is_url(link.url); ++redirects) {
     const Destination to = Destination::of(with_password(link));
+    link.may_reach_loopback &= to.is_loopback();
     require_permitted(link, to);
     is_trusted_ = link.is_trusted = link.is_trusted && to.is_on_own_network();
     const Edition here = known.address == hash64(to.url) ? known : Edition();

@@ -23,6 +23,8 @@ struct Link {
   std::span<const std::string> allowed_hosts{};
   // The user's URL that has led here. Its password goes to the same scheme, host and port.
   std::string_view start{};
+  // And to loopback, until it has left that.
+  bool may_reach_loopback = false;
 };
 
 // By which a server's file is known again. It holds only at the address that sent the file.

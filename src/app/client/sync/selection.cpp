@@ -236,7 +236,10 @@ void Selection::take_iiif(Batch& batch) {
 }
 
 Link Selection::link_to(const std::string& url) const {
-  return {url, !untrusted_urls_.contains(url), options_.allowed_hosts, options_.iiif};
+  // Nothing tells a stranger's table from the user's own.
+  const bool is_of_a_row = !options_.manifest.empty() && !urls_.contains(url);
+  return {url, !is_of_a_row && !untrusted_urls_.contains(url), options_.allowed_hosts, options_.iiif,
+          is_of_a_row && stays_on_this_machine_};
 }
 
 bool Selection::add_urls(std::span<const ManifestRow> rows, Batch& batch) {

@@ -23,6 +23,8 @@ class Selection {
   Selection(const PublishOptions& options, Batch& batch);
 
   Link link_to(const std::string& url) const;
+  // The whole network runs on loopback, so it shows a picture from there to nobody who could not fetch it.
+  void note_network_on_loopback() { stays_on_this_machine_ = true; }
   // Zero if there is none.
   Place manifest() const { return manifest_; }
   bool is_one_file() const { return is_one_file_; }
@@ -98,6 +100,7 @@ class Selection {
   std::set<std::string> untrusted_urls_;
   std::map<std::filesystem::path, std::filesystem::path> unreadable_parts_;
   bool is_one_file_ = false;
+  bool stays_on_this_machine_ = false;
   std::string naming_;
   std::string other_naming_;
   std::map<Collection, Collection> other_hashes_;

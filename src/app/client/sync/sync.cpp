@@ -117,6 +117,10 @@ class Sync {
       lacks_notes_ = true;
       looks_.fetch_nothing();
     }
+    if (!options_.manifest.empty() && std::ranges::any_of(selection_.files, &File::is_remote) &&
+        peer.is_of_a_network_on_loopback()) {
+      selection_.note_network_on_loopback();
+    }
     run_.number = survey_.run_number();
     const Holdings holdings = survey_.holdings();
     selection_.note_predecessors(holdings);
