@@ -3,6 +3,7 @@
 import json
 import sys
 from contextlib import ExitStack
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -57,6 +58,10 @@ def wait_for_advice(machine, words):
     wait_for(is_advised, f"a client that is told '{words}'")
 
 
+def seccomp_filters(process):
+    return int(Path(f"/proc/{process}/status").read_text().split("Seccomp_filters:")[1].split()[0])
+
+
 def wait_until_found(machine, picture):
     def is_found():
         answer = json.loads(machine.mosaic("search", picture, "--json").stdout)
@@ -76,6 +81,8 @@ def test_a_volunteer_gets_a_port_holds_copies_and_gives_the_port_back(internet, 
     start(home, "--join", invite)
     wait_until_holding(home, home.router.address)
     assert home.router.mappings() == OWN_PORT
+    (mapper,) = Path(f"/proc/{home.peer.pid}/task/{home.peer.pid}/children").read_text().split()
+    assert seccomp_filters(mapper) == seccomp_filters(home.peer.pid) + 1
     assert (home.folder / ".local/share/mosaic/data/membership.json").exists()
     wait_for(lambda: home.status()["stored"]["postings"] == 300, "its copy")
 

@@ -10,6 +10,7 @@
 
 #include "app/peer/addresses.h"
 #include "app/peer/commands.h"
+#include "app/peer/confine_to_sockets.h"
 #include "app/peer/port_mapping.h"
 
 namespace mosaic::app {
@@ -66,7 +67,9 @@ void add_map_port_command(CLI::App& program) {
     }
     alarm(kSecondsToAnswer);
     const Address address = resolve_address("inside", inside->as<std::string>());
-    if (!keep_mapped(*nat_pmp(address), public_port->as<uint16_t>())) {
+    const std::unique_ptr<MappingProtocol> first_choice = nat_pmp(address);
+    confine_to_sockets();
+    if (!keep_mapped(*first_choice, public_port->as<uint16_t>())) {
       keep_mapped(*upnp(address), public_port->as<uint16_t>());
     }
   });

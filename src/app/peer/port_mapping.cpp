@@ -6,6 +6,8 @@
 #include <poll.h>
 #include <sodium.h>
 
+#include <fstream>
+#include <sstream>
 #include <string>
 
 #include "app/peer/addresses.h"
@@ -24,14 +26,34 @@ class NatPmp final : public MappingProtocol {
   void unmap(uint16_t /*public_port*/) override { request(0, {}); }
 
  private:
-  std::optional<PortMapping> request(uint16_t public_port, std::chrono::seconds lifetime) const {
+  // In network order, or zero. The library would open the file, which a confined process cannot.
+  uint32_t default_gateway() {
+    routes_.clear();
+    routes_.seekg(0);
+    for (std::string line; std::getline(routes_, line);) {
+      std::string device;
+      uint32_t destination = 0;
+      uint32_t gateway = 0;
+      std::istringstream(line) >> device >> std::hex >> destination >> gateway;
+      if (destination == 0 && gateway != 0) {
+        return gateway;
+      }
+    }
+    return 0;
+  }
+
+  std::optional<PortMapping> request(uint16_t public_port, std::chrono::seconds lifetime) {
+    const uint32_t gateway = default_gateway();
+    if (gateway == 0) {
+      return std::nullopt;
+    }
     // The library would try for two minutes. This is time for three tries.
     constexpr int kWaits = 5;
     constexpr int kWaitMs = 260;
     natpmp_t client{};
     natpmpresp_t response{};
     int outcome = NATPMP_TRYAGAIN;
-    if (initnatpmp(&client, 0, 0) == 0 &&
+    if (initnatpmp(&client, 1, gateway) == 0 &&
         sendnewportmappingrequest(&client, NATPMP_PROTOCOL_UDP, inside_.port, public_port, lifetime.count()) > 0) {
       for (int waits = 0; waits < kWaits && outcome == NATPMP_TRYAGAIN; ++waits) {
         pollfd answer{.fd = client.s, .events = POLLIN};
@@ -48,6 +70,7 @@ class NatPmp final : public MappingProtocol {
   }
 
   Address inside_;
+  std::ifstream routes_{"/proc/net/route"};
 };
 
 class Upnp final : public MappingProtocol {
