@@ -3,9 +3,11 @@
 from __future__ import annotations
 
 import itertools
+import json
 import signal
 import time
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 
 from .client import Client, Endpoint
@@ -13,6 +15,7 @@ from .faults import LEASE_S, Faults
 from .images import FIRST_WIDE, image
 from .processes import Process
 from .record import Call, Recorder
+from .wide_faults import STUCK_S
 
 SHUT_OUT = 6
 BLOCK_SPREADS_S = 10.0
@@ -41,6 +44,8 @@ class StewardFaults(Faults):
             self.expel_at_a_stale_peer,
             self.expel_before_a_crash,
             self.block,
+            self.expel_side_by_side,
+            self.expel_beside_a_hand_in,
         ]
 
     def expel_holders(self) -> None:
@@ -92,6 +97,34 @@ class StewardFaults(Faults):
         forgetful.restore_old_copy()
         for peer in self._some(len(self._network.peers)):
             peer.start()
+
+    def expel_side_by_side(self) -> None:
+        """Three holders of one range, each through another peer, at the same moment."""
+        victims = self._partners(3)
+        stewards = [peer for peer in self._some(len(self._network.peers)) if peer not in victims]
+        with self._ending(victims), ThreadPoolExecutor(len(victims)) as shells:
+            list(shells.map(lambda at, victim: self._order(at, "expel", victim), stewards, self._ids_of(victims)))
+
+    def expel_beside_a_hand_in(self) -> None:
+        """A cut-off holder is recovered alone. It rejoins, and is expelled as soon as it has set its copy aside."""
+        victims = self._partners(1)
+        (victim,) = victims
+        with self._ending(victims) as steward:
+            listed = json.loads(self._network.command(steward, "members").stdout)["members"]
+            ids = self._ids_of(victims)
+            keys = [member["key"] for member in listed if member["id"] in ids]
+            self._workload.spare(self._endpoints(victims))
+            self._network.renew_invite(steward)
+            with self._cut_off(victim):
+                time.sleep(STUCK_S)
+                self._order(victim, "recover", "--accept-data-loss")
+                victim.signal(signal.SIGTERM)
+                victim.reap()
+            victim.start(self._network.invite, "--rejoin")
+            self._observer.expect("it sets its copy aside", lambda: any(victim.data.glob("set-aside-*")))
+            self._order(steward, "expel", *keys)
+        left = [file.name for file in victim.data.glob("set-aside-*")]
+        self._recorder.mark("expectation", what=" ".join(["it has handed in all", *left[:3]]), met=not left)
 
     def block(self) -> None:
         """One peer is off meanwhile, and is asked from the moment of its start."""
