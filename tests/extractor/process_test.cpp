@@ -45,9 +45,11 @@ bool has_child_process() {
   return waitid(P_ALL, 0, &child, WEXITED | WNOHANG | WNOWAIT) == 0;
 }
 
-std::future<vision::Extraction> submit(app::ExtractionQueue& queue, std::string picture) {
+std::future<vision::Extraction> submit(app::ExtractionQueue& queue, std::string picture, std::string tenant = {}) {
   auto promise = std::make_shared<std::promise<vision::Extraction>>();
-  queue.submit(std::move(picture), [promise](vision::Extraction result) { promise->set_value(std::move(result)); });
+  queue.submit(
+      std::move(picture), [promise](vision::Extraction result) { promise->set_value(std::move(result)); }, {}, 1,
+      std::move(tenant));
   return promise->get_future();
 }
 
@@ -292,6 +294,18 @@ TEST(ExtractionQueue, IsBusyForAPictureThatHasWaitedTooLong) {
   for (std::future<vision::Extraction>& answer : waiting) {
     expect_refusal(answer.get(), Kind::busy, "waiting");
   }
+}
+
+TEST(ExtractionQueue, AClientWithBothExtractorsLosesOneToAnother) {
+  const TemporaryFile stuck("#!/bin/sh\nexec /bin/sleep 600\n");
+  app::ExtractionQueue queue({.extractor = {.program = stuck.path(), .longest_wait = 4s}, .wait_for_a_turn = 10ms});
+  std::array slow{submit(queue, "first", "flood"), submit(queue, "second", "flood")};
+  std::this_thread::sleep_for(1s);
+  submit(queue, "third", "visitor");
+  const auto has_given_way = [](std::future<vision::Extraction>& answer) {
+    return std::get<vision::Refusal>(answer.get()).message.starts_with("other clients");
+  };
+  EXPECT_EQ(std::ranges::count_if(slow, has_given_way), 1);
 }
 
 TEST(ExtractorPool, ServesMoreThreadsThanItHasProcesses) {

@@ -1,6 +1,7 @@
 #include "app/extraction/extraction_queue.h"
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <utility>
 
@@ -28,9 +29,10 @@ bool ExtractionQueue::available() const {
   return std::filesystem::exists(options_.extractor.program, unreadable);
 }
 
-void ExtractionQueue::submit(std::string picture, Done done, vision::Reading reading, double client_share) {
-  Job job{std::move(picture), std::move(done), reading, client_share,
-          std::chrono::steady_clock::now() + options_.longest_wait};
+void ExtractionQueue::submit(std::string picture, Done done, vision::Reading reading, double client_share,
+                             std::string tenant) {
+  Job job{std::move(picture), std::move(done),   reading,
+          client_share,       std::move(tenant), std::chrono::steady_clock::now() + options_.longest_wait};
   for (const Job& refused : enqueue(std::move(job))) {
     refused.done(crowded());
   }
@@ -45,7 +47,7 @@ std::vector<ExtractionQueue::Job> ExtractionQueue::enqueue(Job job) {
   std::vector<Job> refused;
   while (waiting_.size() > options_.max_waiting_pictures ||
          (waiting_.size() > 1 && waiting_bytes_ > options_.max_waiting_bytes)) {
-    refused.push_back(take(std::prev(waiting_.end())));
+    refused.push_back(take(least_wanted()));
   }
   if (running_ + waiting_.size() > workers_.size() && workers_.size() < options_.max_processes) {
     real::start_thread(workers_, [this](const std::stop_token& stop) { work(stop); });
@@ -67,7 +69,35 @@ std::optional<ExtractionQueue::Job> ExtractionQueue::dequeue(const std::stop_tok
     return std::nullopt;
   }
   ++running_;
-  return take(waiting_.begin());
+  const auto unserved = first_unserved();
+  Job job = take(unserved != waiting_.end() ? unserved : waiting_.begin());
+  served_.insert(job.tenant);
+  return job;
+}
+
+std::deque<ExtractionQueue::Job>::iterator ExtractionQueue::first_unserved() {
+  return std::ranges::find_if(waiting_, [this](const Job& job) { return !served_.contains(job.tenant); });
+}
+
+std::deque<ExtractionQueue::Job>::iterator ExtractionQueue::least_wanted() {
+  const bool are_too_many = waiting_.size() > options_.max_waiting_pictures;
+  std::map<std::string_view, size_t> held;
+  auto chosen = waiting_.begin();
+  for (auto job = waiting_.begin(); job != waiting_.end(); ++job) {
+    held[job->tenant] += are_too_many ? 1 : job->picture.size();
+    chosen = held[job->tenant] >= held[chosen->tenant] ? job : chosen;
+  }
+  return chosen;
+}
+
+bool ExtractionQueue::gives_way(std::optional<std::string>& tenant) {
+  const std::scoped_lock lock(mutex_);
+  const auto unserved = first_unserved();
+  if (tenant && !tenant->empty() && served_.count(*tenant) > 1 && unserved != waiting_.end() &&
+      std::chrono::steady_clock::now() >= unserved->deadline - options_.longest_wait + options_.wait_for_a_turn) {
+    served_.extract(*std::exchange(tenant, std::nullopt));
+  }
+  return !tenant;
 }
 
 ExtractionQueue::Job ExtractionQueue::take(const std::deque<Job>::iterator& waiting) {
@@ -93,6 +123,9 @@ void ExtractionQueue::refuse_overdue(const std::stop_token& stop) {
 }
 
 void ExtractionQueue::work(const std::stop_token& stop) {
+  std::optional<std::string> tenant;
+  ExtractorOptions options = options_.extractor;
+  options.must_give_way = [&] { return gives_way(tenant); };
   std::optional<Extractor> extractor;
   while (!stop.stop_requested()) {
     std::optional<Job> job = dequeue(stop, extractor.has_value());
@@ -101,9 +134,13 @@ void ExtractionQueue::work(const std::stop_token& stop) {
       continue;
     }
     if (!extractor) {
-      extractor.emplace(options_.extractor);
+      extractor.emplace(options);
     }
+    tenant = job->tenant;
     vision::Extraction extraction = extractor->extract(job->picture, job->reading);
+    if (const std::scoped_lock lock(mutex_); tenant) {
+      served_.extract(*tenant);
+    }
     --running_;
     job->done(std::move(extraction));
   }

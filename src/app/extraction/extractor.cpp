@@ -28,6 +28,8 @@ namespace {
 
 using Kind = vision::Refusal::Kind;
 
+constexpr std::chrono::milliseconds kPoll{100};
+
 int or_throw(int result, const char* call) {
   if (result < 0) {
     throw std::system_error(errno, std::generic_category(), call);
@@ -197,7 +199,14 @@ vision::Extraction Extractor::ask(const std::filesystem::path& program, std::uni
     }
     const OwnedDescriptor answer(or_throw(memfd_create("answer", MFD_CLOEXEC), "memfd_create"));
     process->send({reading, options_.cpu_time_limit}, {.picture = file, .answer = answer.number()});
-    const std::optional<int> status = process->await_status(options_.longest_wait);
+    std::optional<int> status;
+    for (auto left = options_.longest_wait; !status && left.count() > 0; left -= kPoll) {
+      status = process->await_status(std::min(left, kPoll));
+      if (!status && options_.must_give_way()) {
+        process.reset();
+        return vision::Refusal{Kind::busy, "other clients need an extractor too; send slow pictures one at a time"};
+      }
+    }
     if (status == 0) {
       return vision::parse_extraction(answer_in(answer));
     }

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <cstddef>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <string_view>
 
@@ -22,6 +23,8 @@ struct ExtractorOptions {
   std::chrono::milliseconds cpu_time_limit = std::chrono::seconds(60);
   // A picture that is not read by then has been paused or starved, and is answered `busy`.
   std::chrono::milliseconds longest_wait = std::chrono::seconds(90);
+  // Asked a few times a second while a picture is read. If it is true, that one is answered `busy`.
+  std::function<bool()> must_give_way = [] { return false; };
 };
 
 // Starts its process at the first picture and keeps it for the next, since starting costs as much as extracting. That

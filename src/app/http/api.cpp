@@ -268,6 +268,7 @@ Failure has_left() { return {Failure::Kind::busy, "this peer has left its networ
 }  // namespace
 
 Outcome<BodyLimit> Api::screen(HttpRequest& request) {
+  request.has_token = !request.is_public && !request.authorization.empty() && !access_.check_token(request);
   if (std::optional<Failure> failure = request.is_public ? std::nullopt : access_.check_host(request)) {
     return *failure;
   }
@@ -406,7 +407,7 @@ Reply Api::dispatch(HttpRequest request, double client_share) {
   } else if (!call.parameters.failure() && !names_stored_image) {
     Outcome<vision::Features> image =
         co_await site_.images.read(std::move(request.content_type), std::move(request.body), &call.parameters,
-                                   route.handler == search_images, client_share);
+                                   route.handler == search_images, client_share, request.tenant());
     if (!image) {
       co_return image.failure();
     }

@@ -145,7 +145,7 @@ Outcome<BodyLimit> ImageReader::limit_for(std::string_view content_type) {
 }
 
 Task<Outcome<vision::Features>> ImageReader::read(std::string content_type, std::string body, Parameters* parameters,
-                                                  bool for_search, double client_share) {
+                                                  bool for_search, double client_share, std::string tenant) {
   Outcome<Format> format = format_of(content_type);
   if (*format == Format::form) {
     format = unwrap_form(content_type, body, *parameters);
@@ -173,12 +173,12 @@ Task<Outcome<vision::Features>> ImageReader::read(std::string content_type, std:
           std::move(body),
           for_search ? reading_for_search(page, parameters->flag("exhaustive"), parameters->text("region").value_or(""))
                      : vision::Reading{.page = page},
-          client_share);
+          client_share, std::move(tenant));
   }
 }
 
-Task<Outcome<vision::Features>> ImageReader::extract(std::string picture, vision::Reading reading,
-                                                     double client_share) {
+Task<Outcome<vision::Features>> ImageReader::extract(std::string picture, vision::Reading reading, double client_share,
+                                                     std::string tenant) {
   if (picture.empty()) {
     co_return bad_request("no picture was sent, or its file is empty; send the picture as the body");
   }
@@ -186,7 +186,7 @@ Task<Outcome<vision::Features>> ImageReader::extract(std::string picture, vision
   auto done = [&io = process_.io(), promise](vision::Extraction result) {
     boost::asio::post(io, [promise, result = std::move(result)]() mutable { promise.set(std::move(result)); });
   };
-  extraction_.submit(std::move(picture), std::move(done), reading, client_share);
+  extraction_.submit(std::move(picture), std::move(done), reading, client_share, std::move(tenant));
   vision::Extraction extraction = co_await promise.future();
   if (auto* refusal = std::get_if<vision::Refusal>(&extraction)) {
     co_return failure_of(std::move(*refusal));

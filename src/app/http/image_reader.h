@@ -24,12 +24,13 @@ class ImageReader {
   // A form's other fields are added to `parameters`, whose `page` chooses among a picture file's pages. A search's
   // picture file gets views, and is cut down to its `region`.
   Task<Outcome<vision::Features>> read(std::string content_type, std::string body, Parameters* parameters,
-                                       bool for_search, double client_share);
+                                       bool for_search, double client_share, std::string tenant);
 
   bool reads_pictures() const { return extraction_.available(); }
 
  private:
-  Task<Outcome<vision::Features>> extract(std::string picture, vision::Reading reading, double client_share);
+  Task<Outcome<vision::Features>> extract(std::string picture, vision::Reading reading, double client_share,
+                                          std::string tenant);
 
   real::Process& process_;
   ExtractionQueue extraction_;

@@ -43,11 +43,14 @@ struct HttpRequest {
   std::shared_ptr<dht::ReadProof> proof{};
   // It came to the public port.
   bool is_public = false;
+  bool has_token = false;
   // Counts it among its client's requests under way.
   std::shared_ptr<void> place{};
 
   // The same for all requests from one address, also through a proxy nearby.
   std::string client_name() const;
+  // Whose share of the connections, the memory and the extractors it uses. Empty for all that have the token.
+  std::string tenant() const { return has_token ? "" : "from " + client_name(); }
 };
 
 struct HttpResponse {

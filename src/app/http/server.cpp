@@ -15,6 +15,7 @@
 #include <map>
 
 #include "app/asio_completion.h"
+#include "app/http/room.h"
 #include "app/peer/addresses.h"
 #include "runtime/future.h"
 
@@ -35,6 +36,8 @@ constexpr size_t kSmallBodyBytes = size_t{1} << 20;
 // An answer this small is always sent, so that slow readers of large ones do not turn writes that succeeded into busy.
 constexpr size_t kFreeAnswerBytes = size_t{16} * 1024;
 constexpr Duration kAcceptPause = 100ms;
+// At the limit, a connection whose client is so slow gives way to a new one from the same address.
+constexpr Duration kStaleAfter = 1s;
 // The kernel counts the time since an arrival in ticks.
 constexpr Duration kLongestTick = 10ms;
 
@@ -71,7 +74,7 @@ std::string serialize_head(const HttpResponse& response, bool keep_alive, std::s
 
 bool has_hung_up(tcp::socket& socket) {
   pollfd watched{.fd = socket.native_handle(), .events = POLLRDHUP};
-  return poll(&watched, 1, 0) > 0;
+  return !socket.is_open() || poll(&watched, 1, 0) > 0;
 }
 
 Duration time_since_last_arrival(tcp::socket& socket) {
@@ -81,42 +84,14 @@ Duration time_since_last_arrival(tcp::socket& socket) {
   return std::chrono::milliseconds(state.tcpi_last_data_recv);
 }
 
-// One connection's part of a number of bytes that all share. The last eighth is kept for small parts.
-class Share {
- public:
-  Share(size_t& held_by_all, size_t limit) : held_by_all_(held_by_all), limit_(limit) {}
-  Share(const Share&) = delete;
-  Share& operator=(const Share&) = delete;
-  ~Share() { release(); }
-
-  // In place of what it held. There is always room for one part, whatever its size.
-  bool hold(size_t bytes) {
-    release();
-    const size_t large_room = limit_ / 8 * 7;
-    const size_t counted = std::min(bytes, large_room);
-    if (held_by_all_ + counted > (bytes <= kSmallBodyBytes ? limit_ : large_room) && held_by_all_ > 0) {
-      return false;
-    }
-    held_ = counted;
-    held_by_all_ += counted;
-    return true;
-  }
-
-  void release() { held_by_all_ -= std::exchange(held_, 0); }
-
- private:
-  size_t& held_by_all_;
-  size_t limit_;
-  size_t held_ = 0;
-};
-
 // What a server's connections share.
 struct Shared {
   Clock& clock;
   HttpService& service;
   HttpLimits limits;
-  size_t body_bytes_held = 0;
-  size_t answer_bytes_held = 0;
+  Room places{clock, limits.connections, 1, kStaleAfter};
+  Room bodies{clock, limits.body_bytes, kSmallBodyBytes};
+  Room answers{clock, limits.answer_bytes, kSmallBodyBytes};
 };
 
 class Connection {
@@ -126,13 +101,30 @@ class Connection {
     ignored = socket_.set_option(tcp::no_delay(true), ignored);
     ignored = socket_.non_blocking(true, ignored);
     client_ = address_of(socket_.remote_endpoint(ignored));
+    tenant_ = HttpRequest{.client = client_}.tenant();
   }
 
   Address client() const { return client_; }
 
   Task<> serve() {
+    if (!place_.hold(tenant_, 1, opened_)) {
+      is_refused_ = true;
+      co_await refuse_and_close({Failure::Kind::busy, fmt::format("this peer is at its limit of {} connections",
+                                                                  shared_.limits.connections)});
+      co_return;
+    }
     while (co_await serve_request()) {
     }
+  }
+
+  // It has had time to read its answer.
+  bool is_a_lingering_refusal() const { return is_refused_ && shared_.clock.now() >= opened_ + kAcceptPause; }
+
+  // What it awaits then fails.
+  void close() {
+    ErrorCode ignored;
+    ignored = socket_.close(ignored);
+    place_.release();
   }
 
   // Answers without reading the rest of the request. Closing with unread bytes would reset the connection and could
@@ -157,6 +149,13 @@ class Connection {
   }
 
  private:
+  // Nothing while it is the client that waits.
+  void await_client(std::optional<Time> since) {
+    if (socket_.is_open() && !is_refused_) {
+      place_.hold(tenant_, 1, since);
+    }
+  }
+
   void allow(Duration time) { deadline_ = shared_.clock.now() + time; }
 
   // For the next step of a transfer. The total is zero if it is not known.
@@ -212,6 +211,7 @@ class Connection {
     parser_->body_limit(UINT64_MAX);
     buffer_.shrink_to_fit();
     allow(shared_.limits.idle_time);
+    await_client(ready_since);
     if (const ErrorCode error = co_await read_head()) {
       const bool got_some = parser_->got_some();
       parser_.reset();
@@ -229,6 +229,8 @@ class Connection {
     origin_ = request.origin;
     const bool with_body = request.method != "HEAD";
     const Outcome<BodyLimit> limit = shared_.service.screen(request);
+    tenant_ = request.tenant();
+    await_client(shared_.clock.now());
     // Reading the small body of a refused request keeps the connection usable.
     const bool worth_reading = limit || !expects_continue();
     const std::optional<Failure> unread =
@@ -249,6 +251,8 @@ class Connection {
     request.waited = waited > kLongestTick ? waited : 0us;
     request.client_has_gone = [this] { return has_hung_up(socket_); };
     deadline_ = Time::max();
+    await_client(std::nullopt);
+    body_share_.hold(tenant_, request.body.size(), std::nullopt);
     HttpResponse response =
         limit ? co_await shared_.service.answer(std::move(request)) : HttpResponse::of(limit.failure());
     body_share_.release();
@@ -263,11 +267,11 @@ class Connection {
   bool expects_continue() const { return boost::beast::iequals(parser_->get()[http::field::expect], "100-continue"); }
 
   // Counts a body of this size against the limits.
-  std::optional<Failure> hold_body(uint64_t bytes, const BodyLimit& limit) {
+  std::optional<Failure> hold_body(uint64_t bytes, const BodyLimit& limit, Time began) {
     if (bytes > limit.bytes) {
       return limit.refusal();
     }
-    if (!body_share_.hold(bytes)) {
+    if (!body_share_.hold(tenant_, bytes, began)) {
       return Failure{Failure::Kind::busy, "this peer is receiving as many uploads as it can hold; try again shortly"};
     }
     return std::nullopt;
@@ -278,7 +282,8 @@ class Connection {
       co_return std::nullopt;
     }
     const uint64_t announced = parser_->content_length().value_or(0);
-    std::optional<Failure> failure = hold_body(announced, limit);
+    const Time began = shared_.clock.now();
+    std::optional<Failure> failure = hold_body(announced, limit, began);
     if (!failure && expects_continue()) {
       co_await send("HTTP/1.1 100 Continue\r\n\r\n", {});
     }
@@ -286,7 +291,7 @@ class Connection {
     // One read may take in any number of chunks.
     parser_->body_limit(limit.bytes);
     buffer_.reserve(kBodyReadBytes);
-    for (const Time began = shared_.clock.now(); !failure && !parser_->is_done();) {
+    while (!failure && !parser_->is_done()) {
       allow_at_pace(began, parser_->get().body().size(), announced);
       if (const ErrorCode error =
               co_await Completion([&](auto done) { http::async_read_some(socket_, buffer_, *parser_, done); })) {
@@ -296,14 +301,17 @@ class Connection {
         co_return bad_request(fmt::format("the body was cut off, too slow or malformed after {} bytes; send it again",
                                           parser_->get().body().size()));
       }
-      failure = hold_body(std::max<uint64_t>(announced, parser_->get().body().size()), limit);
+      failure = hold_body(std::max<uint64_t>(announced, parser_->get().body().size()), limit, began);
     }
     co_return failure;
   }
 
   Task<bool> respond(HttpResponse response, bool keep_alive, bool with_body) {
-    Share share(shared_.answer_bytes_held, shared_.limits.answer_bytes);
-    if (with_body && response.bytes().size() > kFreeAnswerBytes && !share.hold(response.bytes().size())) {
+    const Time now = shared_.clock.now();
+    await_client(now);
+    Room::Part share(shared_.answers, [this] { close(); });
+    if (with_body && response.bytes().size() > kFreeAnswerBytes &&
+        !share.hold(tenant_, response.bytes().size(), now, response.shared_body.get())) {
       const Failure busy{Failure::Kind::busy, "this peer is sending as many answers as it can hold; try again shortly"};
       // Assigning to a string may keep its memory.
       std::ignore = std::exchange(response, HttpResponse::of(busy));
@@ -337,17 +345,31 @@ class Connection {
   std::string origin_;
   boost::beast::flat_buffer buffer_{kBodyReadBytes};
   std::optional<Parser> parser_;
-  Share body_share_{shared_.body_bytes_held, shared_.limits.body_bytes};
+  // Of the latest request.
+  std::string tenant_;
+  const Time opened_ = shared_.clock.now();
+  Room::Part place_{shared_.places, [this] { close(); }};
+  Room::Part body_share_{shared_.bodies, [this] { close(); }};
+  bool is_refused_ = false;
   bool has_served_ = false;
   Time deadline_ = Time::max();
 };
 
 class Connections {
  public:
-  explicit Connections(const Shared& shared) : shared_(shared) { tasks_.spawn(stop_stalled()); }
+  Connections(Clock& clock, HttpService& service, const HttpLimits& limits) : shared_{clock, service, limits} {
+    tasks_.spawn(stop_stalled());
+  }
 
   bool full() const { return open_.size() >= shared_.limits.connections + kMaxRefusals; }
   void add(tcp::socket socket) { tasks_.spawn(run(open_.emplace(open_.end(), shared_, std::move(socket)))); }
+  void close_lingering_refusals() {
+    for (Connection& connection : open_) {
+      if (connection.is_a_lingering_refusal()) {
+        connection.close();
+      }
+    }
+  }
 
  private:
   // Connections that are being told `busy`. Past these, new ones wait in the kernel's queue.
@@ -355,14 +377,9 @@ class Connections {
 
   Task<> run(std::list<Connection>::iterator connection) {
     const Address client = connection->client();
-    if (++open_by_host_[client.host] > shared_.limits.connections_of_a_stranger && !is_local(client)) {
-      // A refusal would hold the place for seconds.
-    } else if (open_.size() <= shared_.limits.connections) {
+    // A refusal would hold a descriptor for seconds.
+    if (++open_by_host_[client.host] <= shared_.limits.connections_of_a_stranger || is_local(client)) {
       co_await connection->serve();
-    } else {
-      co_await connection->refuse_and_close(
-          {Failure::Kind::busy,
-           fmt::format("this peer is at its limit of {} connections", shared_.limits.connections)});
     }
     open_.erase(connection);
     if (--open_by_host_[client.host] == 0) {
@@ -443,12 +460,14 @@ HttpServer::~HttpServer() = default;
 Address HttpServer::address() const { return address_of(listener_->acceptor.local_endpoint()); }
 
 Task<> HttpServer::serve(HttpService* service) {
-  Connections connections({listener_->clock, *service, listener_->limits});
+  Connections connections(listener_->clock, *service, listener_->limits);
   const Listening listening(listener_->acceptor);
   for (;;) {
     tcp::socket socket(listener_->acceptor.get_executor());
     if (connections.full() || co_await Completion([&](auto done) { listener_->acceptor.async_accept(socket, done); })) {
       co_await Sleep(listener_->clock, kAcceptPause);
+      connections.close_lingering_refusals();
+      co_await Completion([&](auto done) { asio::post(socket.get_executor(), [done] { done({}); }); });
     } else {
       connections.add(std::move(socket));
       accept_waiting(listener_->acceptor, connections);

@@ -53,9 +53,9 @@ class Server : public testing::Test, private HttpService {
     return next_status(socket);
   }
 
-  std::string announce(size_t bytes) {
-    return status_for("POST / HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: " + std::to_string(bytes) +
-                      "\r\n\r\n");
+  std::string announce(size_t bytes, const std::string& headers = "") {
+    return status_for("POST / HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: " + std::to_string(bytes) + "\r\n" +
+                      headers + "\r\n");
   }
 
   static std::string next_status(asio::ip::tcp::socket& socket) {
@@ -65,11 +65,18 @@ class Server : public testing::Test, private HttpService {
   }
 
  private:
-  Outcome<BodyLimit> screen(HttpRequest& /*request*/) override { return BodyLimit{.bytes = 8 * kMiB}; }
+  Outcome<BodyLimit> screen(HttpRequest& request) override {
+    request.has_token = !request.authorization.empty();
+    return BodyLimit{.bytes = 8 * kMiB};
+  }
   Task<HttpResponse> answer(HttpRequest request) override {
     if (request.path == "/slow") {
       longest_wait = std::max(longest_wait.load(), request.waited);
       co_await Sleep(process_.runtime().clock, 500ms);
+    }
+    if (request.path == "/shared") {
+      static const auto kFile = std::make_shared<const std::string>(32 * kMiB, 'x');
+      co_return HttpResponse{.shared_body = kFile};
     }
     co_return HttpResponse{.body = std::string(request.path == "/large" ? 32 * kMiB : 0, 'x')};
   }
@@ -101,6 +108,37 @@ TEST_F(Server, ConnectionsPastTheLimitAreBusy) {
     EXPECT_EQ(announce(0), "200");
   }
   EXPECT_EQ(announce(0), "503");
+}
+
+TEST_F(Server, IdleConnectionsGiveWayButNotThoseWithTheToken) {
+  EXPECT_EQ(announce(0, "Authorization: token\r\n"), "200");
+  for (int i = 0; i < 3; ++i) {
+    EXPECT_EQ(announce(0), "200");
+  }
+  for (int i = 0; i < 100; ++i) {
+    connect();
+  }
+  EXPECT_EQ(next_status(clients.back()), "503");
+  std::this_thread::sleep_for(1100ms);
+  EXPECT_EQ(announce(0), "200");
+  asio::write(clients[0], asio::buffer(std::string("GET / HTTP/1.1\r\n\r\n")));
+  EXPECT_EQ(next_status(clients[0]), "200");
+}
+
+TEST_F(Server, OneOfAProxysClientsCannotKeepAllRoomForBodies) {
+  const std::string greedy = "X-Forwarded-For: 203.0.113.1\r\n";
+  for (const size_t bytes : {3 * kMiB, 4 * kMiB, kMiB}) {
+    EXPECT_EQ(announce(bytes, greedy), "100");
+  }
+  EXPECT_EQ(announce(2 * kMiB, "X-Forwarded-For: 203.0.113.2\r\n"), "100");
+  EXPECT_EQ(announce(3 * kMiB, greedy), "503");
+}
+
+TEST_F(Server, SlowReadersOfOneFileCountOnceAndGiveWayToTheToken) {
+  for (int i = 0; i < 3; ++i) {
+    EXPECT_EQ(status_for("GET /shared HTTP/1.1\r\n\r\n"), "200");
+  }
+  EXPECT_EQ(status_for("GET /large HTTP/1.1\r\nAuthorization: token\r\n\r\n"), "200");
 }
 
 TEST_F(Server, LargeUploadsLeaveRoomForSmallOnesAndGiveTheirsBack) {
