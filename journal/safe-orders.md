@@ -11,6 +11,9 @@ The options below were weighed by reading. Only the chosen ones were built.
 | a peer believes those that its invite names | Chosen. They were there before it, so the chain leads to the founder, and nobody has to act |
 | a peer believes most peers | Chosen too, since an invite's peers leave. It also serves a peer that has lost its file `orders` |
 
+That last rule lets whoever runs most peers name the stewards. Before the first order, all that a member can show is the standing invite, so nothing tells five of one owner's peers from five operators.
+A veto by a contact that still answers was weighed. It would keep a founder that has lost its file `orders` from its blocks, and peers whose contacts have left would believe the majority and pass that on.
+
 ## How a peer knows that its view is whole
 
 A majority of the listed peers proves nothing, since a peer that is cut off lists the others as gone. A lease does, so a holder with one vouches for each range, by the request for seats that version 0.5.0 already answers.

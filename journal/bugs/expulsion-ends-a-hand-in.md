@@ -9,3 +9,6 @@
 **Cost.** A holder that claims to owe records stays until `--now` is given.
 
 **Tests.** `AHolderIsSparedWhileItHandsInRecords`.
+
+**What is left.** A first form of `expel_beside_a_hand_in` gave the order in the moment between setting the copy aside and joining. Nobody knew yet that the peer owed records, so it was cut, and exited with them.
+It now goes on for the seconds in which its key still works, which no test shows. One that is off, or has more, keeps its files. The check now waits until the network lists the peer.

@@ -42,6 +42,11 @@ Duties::Duties(Member& member, Peer peer)
       last_moment_(peer_.runtime.clock) {
   papers_.on_change([this] { note_change(); });
   member.exchange().on_refusal([this] { note_refusal(); });
+  sources_.on_expulsions_to_judge([this] {
+    if (judging_.size() == 0) {
+      judging_.spawn(judge_brought_expulsions());
+    }
+  });
   member.exchange().set_sources(&sources_);
   member.sponsor().before_admitting([this] { return knows_all_orders(); }, &invites_);
   member.follow_level([this] { return peer_.dht.level(); });
@@ -61,6 +66,21 @@ Duties::~Duties() {
   member_.exchange().set_sources(nullptr);
   member_.sponsor().before_admitting(nullptr, nullptr);
   member_.follow_level(nullptr);
+}
+
+Task<> Duties::judge_brought_expulsions() {
+  Census census;
+  for (Duration pause = kRetryDelay; !census.knows_all_holders(); pause = std::min<Duration>(2 * pause, 1min)) {
+    co_await Sleep(peer_.runtime.clock, pause);
+    census = co_await warden_.census();
+  }
+  std::vector<Standing> holders;
+  for (const Sighting& seen : census.roll) {
+    if (seen.holds != 0) {
+      holders.push_back(seen.standing);
+    }
+  }
+  sources_.judge_expulsions(holders);
 }
 
 void Duties::note_change() {
@@ -105,7 +125,8 @@ void Duties::note_refusal() {
     ending_.spawn(hand_over());
   }
   // Until then the others may still use the key that it has.
-  const Duration time_left = ending_.size() > 0 ? TrafficKeys::kSealsAfter : 0s;
+  const bool is_handing_in = peer_.dht.directory().peers().owing_records().contains(peer_.dht.self().id);
+  const Duration time_left = ending_.size() > 0 || is_handing_in ? TrafficKeys::kSealsAfter : 0s;
   last_moment_.set(peer_.runtime.clock.now() + time_left, [this] { end(); });
 }
 

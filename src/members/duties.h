@@ -68,6 +68,7 @@ class Duties {
   Task<bool> end_invites(const wire::Order::Expulsion* expulsion, Time deadline);
   Task<Support> seconders_by(Time deadline);
   Task<bool> knows_all_orders();
+  Task<> judge_brought_expulsions();
   void note_change();
   void note_refusal();
   void review_standings();
@@ -85,6 +86,7 @@ class Duties {
   Warden warden_;
   ThumbnailEraser eraser_;
   Timer last_moment_;
+  TaskScope judging_;
   TaskScope ending_;
 };
 

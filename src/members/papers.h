@@ -50,6 +50,8 @@ class Papers {
   // that has ever joined brings them along.
   void change_sides(uint64_t root);
   std::vector<std::string> take_brought_along();
+  // Puts one of those back.
+  void keep_bringing(std::string order) { brought_along_.push_back(std::move(order)); }
 
   // `handler` runs soon after each change.
   void on_change(std::function<void()> handler) { on_change_ = std::move(handler); }

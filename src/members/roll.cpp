@@ -202,7 +202,15 @@ void Roll::keep(const Sighting& seen) {
 
 void Roll::forget_oldest() {
   const int64_t long_ago = (runtime_.clock.calendar_time() - kForgottenAfter).time_since_epoch().count();
-  std::erase_if(sightings_, [&](const auto& entry) { return entry.second.seen < long_ago; });
+  std::erase_if(sightings_, [&](const auto& entry) {
+    // One that is overdue by far has seen the calendar jump, or this holder was off. Nothing tells which.
+    const bool has_just_expired = entry.second.seen >= long_ago - (24h / 1s);
+    return entry.second.seen < long_ago &&
+           (has_just_expired || runtime_.clock.now() >= doubted_since_ + kForgottenAfter);
+  });
+  if (std::ranges::none_of(sightings_, [&](const auto& entry) { return entry.second.seen < long_ago; })) {
+    doubted_since_ = runtime_.clock.now();
+  }
   while (sightings_.size() > kMaxSightings) {
     sightings_.erase(std::ranges::min_element(sightings_, {}, [](const auto& entry) { return entry.second.seen; }));
   }

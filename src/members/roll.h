@@ -65,6 +65,8 @@ class Roll {
   std::map<MemberId, Sighting> sightings_;
   // A digest of the runs that are known to have each.
   std::map<MemberId, uint64_t> passed_to_;
+  // When it last had no sighting that the calendar calls too old.
+  Time doubted_since_ = runtime_.clock.now();
   KeptFile file_;
   KeptFile neighbours_file_;
   std::string neighbours_met_;

@@ -75,10 +75,29 @@ bool Sources::heeds(Address peer, uint64_t its_root) {
 }
 
 void Sources::note_caught_up() {
+  if (bring_along(nullptr)) {
+    on_expulsions_to_judge_();
+  }
+}
+
+bool Sources::bring_along(const std::vector<Standing>* holders) {
   const Ledger& ledger = papers_.ledger();
+  bool has_kept_any = false;
   for (const std::string& bytes : papers_.take_brought_along()) {
     const std::optional<Order> order = Order::parse(bytes);
-    if (order && may_come_along(order->text(), ledger)) {
+    bool fits = order && may_come_along(order->text(), ledger);
+    if (fits && order->text().has_expulsion() && !ledger.has(order->id())) {
+      if (holders == nullptr && papers_.card().role == Role::hold) {
+        papers_.keep_bringing(bytes);
+        has_kept_any = true;
+        continue;
+      }
+      // Its stewards judged what their own side could do without.
+      fits = holders != nullptr && std::ranges::none_of(*holders, [&](const Standing& holder) {
+               return ledger.is_ended_by(order->text().expulsion(), holder);
+             });
+    }
+    if (fits) {
       papers_.add(*order);
     }
     if (order && !ledger.has(order->id())) {
@@ -88,6 +107,7 @@ void Sources::note_caught_up() {
                       fmt::format("{}", fmt::join(order->in_words(), " "))));
     }
   }
+  return has_kept_any;
 }
 
 bool Sources::is_named_by_operator(const Order& first) const {

@@ -29,6 +29,9 @@ class Sources {
   bool is_parted_from_a_contact() const { return is_parted_from_a_contact_; }
   // Call it once this peer has the orders and the key of one that it heeds.
   void note_caught_up();
+  // `handler` runs if it has brought expulsions from another lineage. Those wait for `judge_expulsions`.
+  void on_expulsions_to_judge(std::function<void()> handler) { on_expulsions_to_judge_ = std::move(handler); }
+  void judge_expulsions(const std::vector<Standing>& all_holders) { bring_along(&all_holders); }
 
   // These two are for an order that names the first stewards: whether it may be given at this peer,
   bool may_begin_with(const Order& first) const;
@@ -37,6 +40,8 @@ class Sources {
 
  private:
   Task<> await_joining();
+  // True if some orders have to wait until the holders are known.
+  bool bring_along(const std::vector<Standing>* holders);
   bool is_contact(Address peer) const { return std::ranges::count(contacts_, peer) > 0; }
   bool is_named_by_operator(const Order& first) const;
   bool do_most_vouch_for(const OrderId& first) const;
@@ -51,6 +56,7 @@ class Sources {
   std::optional<Time> astray_since_;
   bool is_parted_from_a_contact_ = false;
   std::map<Address, OrderId> vouchers_;
+  std::function<void()> on_expulsions_to_judge_ = [] {};
   TaskScope joining_;
 };
 

@@ -37,6 +37,18 @@ class Registrars : public Community {
   Peer* other = nullptr;
 };
 
+TEST_F(Registrars, AJumpOfTheirDatesForgetsNoMember) {
+  found_with_a_client();
+  const Card card = peers.back().papers->lasting_card();
+  cut_power(peers.back());
+  for (Peer& peer : peers) {
+    peer.host.clock().set_calendar_error(24h * 40);
+  }
+  world.run_for(16min);
+  expel(peers[0], {});
+  EXPECT_TRUE(peers[0].ledger().admits(card));
+}
+
 TEST_F(Registrars, OneWithAFastDateDoesNotMakeAHolderPassForAClient) {
   found(3);
   const Ticket ticket = ticket_from(peers[0], {});

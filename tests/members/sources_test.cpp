@@ -129,6 +129,20 @@ TEST_F(PartedLineages, APeerThatRejoinsBringsItsBlocksButNotItsClosing) {
   EXPECT_EQ(peers[0].ledger().blocks().images.size(), 1);
 }
 
+TEST_F(PartedLineages, APeerThatRejoinsBringsNoExpulsionOfAHolder) {
+  expel(peers[0], {});
+  Peer& lone = part();
+  const MemberId stranger = Card{.key = key_number(9).id()}.member();
+  for (const MemberId& member : {peers[1].papers->card().member(), stranger}) {
+    expel(lone, {.members = {member}, .at_once = true, .drops_unknown = true});
+  }
+  world.fabric().heal();
+  ASSERT_TRUE(rejoin(lone, peers[0]));
+  world.run_for(2min);
+  EXPECT_FALSE(peers[1].fate);
+  EXPECT_NE(peers[0].ledger().expulsion_of(stranger, {}), nullptr);
+}
+
 TEST_F(PartedLineages, OneWhomALoneSponsorInvitedRejoinsByTheStandingInvite) {
   Peer& helper = add();
   Peer& lone = part();

@@ -106,13 +106,12 @@ class StewardFaults(Faults):
             list(shells.map(lambda at, victim: self._order(at, "expel", victim), stewards, self._ids_of(victims)))
 
     def expel_beside_a_hand_in(self) -> None:
-        """A cut-off holder is recovered alone. It rejoins, and is expelled as soon as it has set its copy aside."""
+        """A cut-off holder is recovered alone. It rejoins, and is expelled as soon as the network knows of it."""
         victims = self._partners(1)
         (victim,) = victims
         with self._ending(victims) as steward:
-            listed = json.loads(self._network.command(steward, "members").stdout)["members"]
-            ids = self._ids_of(victims)
-            keys = [member["key"] for member in listed if member["id"] in ids]
+            (old_id,) = self._ids_of(victims)
+            key = self._keys_of_holders(steward)[old_id]
             self._workload.spare(self._endpoints(victims))
             self._network.renew_invite(steward)
             with self._cut_off(victim):
@@ -121,9 +120,11 @@ class StewardFaults(Faults):
                 victim.signal(signal.SIGTERM)
                 victim.reap()
             victim.start(self._network.invite, "--rejoin")
-            self._observer.expect("it sets its copy aside", lambda: any(victim.data.glob("set-aside-*")))
-            self._order(steward, "expel", *keys)
-        left = [file.name for file in victim.data.glob("set-aside-*")]
+            self._observer.expect(
+                "it holds under a new id", lambda: key in (self._keys_of_holders(steward) | {old_id: ""}).values()
+            )
+            self._order(steward, "expel", key)
+        left = [file.name for file in victim.data.glob("set-aside-*.records")]
         self._recorder.mark("expectation", what=" ".join(["it has handed in all", *left[:3]]), met=not left)
 
     def block(self) -> None:
@@ -183,6 +184,10 @@ class StewardFaults(Faults):
         done = self._network.command(steward, *words)
         what = " ".join([f"{words[0]} succeeds:", *done.stdout.split()])
         self._recorder.mark("expectation", what=what, met=done.returncode == 0)
+
+    def _keys_of_holders(self, steward: Process) -> dict[str, str]:
+        listed = json.loads(self._network.command(steward, "members").stdout)["members"]
+        return {member["id"]: member["key"] for member in listed if member["state"] == "holding"}
 
     def _ids_of(self, peers: Sequence[Process]) -> set[str]:
         return self._observer.ids_of(self._endpoints(peers))
