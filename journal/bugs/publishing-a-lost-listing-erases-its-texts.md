@@ -8,7 +8,8 @@
 
 A restore into a new network leaves such entries too, and no era shows it. Reading the entry for every new listing would add a confirmed read to most publishes. So the intent asks instead: a second one, of version 1, is refused if the entry has no record. Holders of 0.5.0 let it lose to the first.
 
-**What remains.** A listing without a name has no intent. Published in a new network that was given only its texts, it still loses them.
+A listing without a name has no intent, and at first still lost its texts. The restore now [seals its slot](../reminding-lost-records.md) in the record, and the reply to the publish's probe says so.
+That is a receipt, since a coordinator of 0.5.0 would meet a refusal for ever. `LostTexts.AreKeptAlsoForAListingWithoutAName` tests it.
 
 **Cost.** In a range that was ever rebuilt, one confirmed read for each new listing. Elsewhere, one more empty entry in the intent's message.
 

@@ -140,14 +140,14 @@ Task<wire::WriteReply> Replicator::take_write(wire::WriteRequest request, bool b
     if (const std::optional<Batch> batch = Batch::parse(std::move(*part.mutable_entries()))) {
       for (auto& [first, entries] : admit(*batch, part, background, *outcome, reason_bytes)) {
         Replica& replica = *replicas_.containing(first);
+        const bool may_come_again = part.only_in_epoch() != 0;
+        const Receipts receipts = background ? Receipts() : receipts_for(entries, may_come_again);
+        for (const auto& [key, text] : receipts) {
+          wire::WriteReply::Receipt& receipt = *outcome->add_receipts();
+          receipt.set_key(static_cast<uint64_t>(key));
+          receipt.set_text(text);
+        }
         if (!part.wants_version()) {
-          const bool may_come_again = part.only_in_epoch() != 0;
-          const Receipts receipts = background ? Receipts() : receipts_for(entries, may_come_again);
-          for (const auto& [key, text] : receipts) {
-            wire::WriteReply::Receipt& receipt = *outcome->add_receipts();
-            receipt.set_key(static_cast<uint64_t>(key));
-            receipt.set_text(text);
-          }
           Future<bool> saved = write_as_first_holder(replica, entries, haste_of(request),
                                                      may_come_again ? std::optional(receipts) : std::nullopt);
           savings.emplace_back(outcome, std::move(entries), std::move(saved));

@@ -5,6 +5,7 @@
 #include "dht/directory/directory.h"
 #include "runtime/hash.h"
 #include "search/records/guard.h"
+#include "search/records/lost_names.h"
 #include "search/records/names.h"
 #include "search/records/new_record.h"
 #include "search/records/publisher.h"
@@ -92,7 +93,9 @@ std::optional<Duration> grace_if_untidy(storage::DiskStore& store, ImageId id) {
 Finisher::Finisher(Runtime& runtime, dht::Dht& dht, storage::DiskStore& store, index::Index& index)
     : runtime_(runtime), dht_(dht), store_(store), index_(index), pace_(kFewestWorkers) {
   dht.add_write_guard([this](const dht::Entry& entry) { return guard(entry); });
-  dht.set_write_reporter([&store](const dht::Entry& entry) { return receipt_for(store, entry); });
+  dht.set_write_reporter([&store](const dht::Entry& entry) {
+    return entry.name.starts_with(layout::kProbeKind) ? receipt_for_probe(store, entry) : receipt_for(store, entry);
+  });
   watcher_.spawn(watch_ranges());
 }
 

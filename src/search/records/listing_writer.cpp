@@ -116,6 +116,10 @@ Task<Outcome<dht::Version>> ListingWriter::take_version(PublishJob* job) {
       }
       co_await Sleep(clock_, kHandInPoll);
     } else if (result.version != dht::Version::none) {
+      // See `receipt_for_probe`.
+      if (!result.receipts.empty() && !co_await recall_lost(job)) {
+        co_return unread();
+      }
       co_return result.version;
     } else if (result.refusals.empty()) {
       co_return not_saved("the image's record");

@@ -1,5 +1,7 @@
 #include "search/records/lost_names.h"
 
+#include <algorithm>
+
 #include "search/records/catalogue_entry.h"
 #include "search/records/statement.h"
 
@@ -42,6 +44,14 @@ std::vector<layout::Tag> lost_names(storage::DiskStore& store, ImageId id, layou
     return names.size() < kMostLostNames;
   });
   return names;
+}
+
+std::optional<std::string> receipt_for_probe(storage::DiskStore& store, const dht::Entry& probe) {
+  static const layout::Tag kUnnamed = layout::tag_of("");
+  const std::optional<layout::ParsedName> name = layout::parse_name(probe);
+  const bool is_lost =
+      name && name->name == kUnnamed && std::ranges::count(lost_names(store, name->id, *name->publisher), kUnnamed) > 0;
+  return is_lost ? std::optional<std::string>("lost") : std::nullopt;
 }
 
 Task<std::optional<std::map<layout::Tag, wire::Statement>>> read_listed(dht::Reads* reads, ImageId id,

@@ -27,6 +27,10 @@ struct Reminder {
 // The publisher's names that are sealed above all that the record has of them. Its catalogue may list those.
 std::vector<layout::Tag> lost_names(storage::DiskStore& store, ImageId id, layout::Tag publisher);
 
+// A probe for a lost listing without a name gets a receipt. Its writer sends no intent, so nothing else would tell it
+// to look in the catalogue.
+std::optional<std::string> receipt_for_probe(storage::DiskStore& store, const dht::Entry& probe);
+
 // The live listings that the catalogue has under these names. Nothing if a shard did not answer.
 Task<std::optional<std::map<layout::Tag, wire::Statement>>> read_listed(dht::Reads* reads, ImageId id,
                                                                         layout::Tag publisher,

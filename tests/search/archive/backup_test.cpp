@@ -582,6 +582,16 @@ TEST(LostTexts, AreKeptWhenTheImageIsPublishedInTheNewNetwork) {
   EXPECT_EQ(fresh.thumbnail(1), "");
 }
 
+TEST(LostTexts, AreKeptAlsoForAListingWithoutAName) {
+  BackedUpNetwork network;
+  network.add(1, {.title = "kept", .withdraws_thumbnail = true});
+  BackedUpNetwork fresh(2);
+  fresh.restore(without_records(network.back_up()));
+  fresh.add(1, {});
+  EXPECT_EQ(fresh.texts(1), Texts{"=kept"});
+  EXPECT_EQ(fresh.thumbnail(1), "");
+}
+
 TEST(LostTexts, GoWithARemovalById) {
   BackedUpNetwork network;
   network.add(1, {.name = "a", .title = "private"});
