@@ -6,7 +6,7 @@
 
 **Fix.** An heir that has outlived its tombstone takes its successor's label, caught up with its edits. If the successor is done, that replacement has failed, so the heir also keeps every text that was edited since. Where two listings carry tombstones for each other, one that is still beneath its own hands nothing on.
 
-**What remains.** A replacement does not take over an overlapping `thumbnail=true`, since a listing does not say whether its withdrawal was inherited. The thumbnail stays withdrawn.
+An overlapping `thumbnail=true` was [mended later](../bursts.md).
 
 **Cost.** None.
 

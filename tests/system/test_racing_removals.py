@@ -9,7 +9,7 @@ import pytest
 
 from .faults import cut, heal
 from .images import descriptors, id_of
-from .marks import needs_prompt_cores, require, takes_minutes
+from .marks import needs_prompt_cores, open_bug, require, takes_minutes
 from .peers import kill, patiently, ranges, settle
 from .test_unfinished_replacements import are_refused_for_room
 from .timing import each, meanwhile, together, until
@@ -232,3 +232,16 @@ def test_only_one_of_two_racing_removals_counts_the_listing(site):
         answers = each(lambda remove: remove(), [removal, removal])
         counts.append(sum(answer.body["removed"] for answer in answers if answer.status == 200))
     assert max(counts) <= 1, counts
+
+
+@open_bug("overtaken-publish-is-not-counted", sometimes=True)
+def test_a_removal_counts_a_publish_that_it_overtakes(site):
+    peer, *_ = site.found(3)
+    far = site.distant_client(peer, 100)
+    for n in range(12):
+        rows = descriptors(n, 8)
+        published, removal = together(
+            partial(far.publish, rows, name="a"), partial(peer.remove, id_of(rows)), delays=[0, 0.1 + 0.03 * n]
+        )
+        if published.status == removal.status == 200:
+            assert removal.body["removed"] + peer.has(id_of(rows)) == 1

@@ -218,3 +218,17 @@ def test_64_racing_replacements_of_an_image_that_is_listed_all_succeed(site):
     statuses = [answer.status for answer in answers]
     require(set(statuses) <= {200, 503} and peers[0].get(image, "/thumbnail").body == OLD, statuses)
     assert statuses.count(200) == 64
+
+
+@open_bug("two-replacements-take-over-one-listing", sometimes=True)
+def test_only_one_of_two_that_spare_each_other_takes_over_the_title(site):
+    peer, *_ = site.found(3)
+    far = site.distant_client(peer, 40)
+    for n in range(10):
+        listing = {"name": f"n{n}", "replaces": peer.save(descriptors(3 * n, 8), name=f"n{n}", title="old")}
+        together(
+            partial(far.publish, descriptors(3 * n + 1, 8), **listing),
+            partial(peer.publish, descriptors(3 * n + 2, 8), **listing),
+            delays=[0, 0.3 + 0.06 * n],
+        )
+        assert [found["title"] for found in peer.catalogue(name=f"n{n}")].count("old") <= 1
