@@ -8,6 +8,8 @@
 
 **Rejected on paper.** A list of the withdrawn names in a tombstone of all names. The catalogue has a copy for each name, so that grows with the square of their number. One flag is enough, since the sync heeds any withdrawal of the image.
 
+**Caused by the fix,** and found by its tester, a model: an old name's tombstone withdrew a thumbnail that `--force` had restored, once the file returned after `--delete`. A flag now counts only if the image has no later listing or ending without it. `test_a_restored_thumbnail_returns_with_its_file` shows it.
+
 **Cost.** Up to 5 bytes in a tombstone.
 
 **Tests.** `test_a_withdrawal_that_no_sync_has_seen_outlasts_its_listing` and `test_a_withdrawal_outlasts_a_removal_by_another_client`.

@@ -1,10 +1,12 @@
 """What the commands and the Python client report when answers are lost, late, or not the peer's."""
 
+import http.client
 import json
 import socket
 import subprocess
 import threading
 import time
+from contextlib import closing
 
 import numpy as np
 import pytest
@@ -111,6 +113,21 @@ def test_a_write_that_a_proxy_has_repeated_at_once_overrides_nothing(network, cl
     client.publish(descriptors, title="Later")
     assert held[0].send_to(first)[0] == 503
     assert [listing.title for listing in client.get(image_id)] == ["Later"]
+
+
+@pytest.mark.parametrize(("limit_ms", "repeated"), [(0, "true"), (10**12, None)], ids=["too late", "in time"])
+def test_a_busy_peer_that_has_not_noted_a_try_says_so(peer, limit_ms, repeated):
+    run = Request("GET", "/v1/status", {}, b"").send_to(peer)[2].partition(".")[0]
+    headers = {
+        "Authorization": f"Bearer {peer.token}",
+        "X-Forwarded-For": "127.0.0.1",
+        "Mosaic-Not-After": f"{run}.{limit_ms}",
+        "Mosaic-Try": f"try{limit_ms}",
+    }
+    with closing(http.client.HTTPConnection(peer.url.removeprefix("http://"))) as connection:
+        connection.request("DELETE", "/v1/listings?name=never-listed", headers=headers)
+        response = connection.getresponse()
+    assert (response.status, response.getheader("Mosaic-Repeated")) == (503 if repeated else 404, repeated)
 
 
 @pytest.mark.parametrize(("by", "status"), [("command", 503), ("python", 502), ("python", 503)])

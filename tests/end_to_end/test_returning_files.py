@@ -179,6 +179,16 @@ def test_a_withdrawal_outlasts_a_removal_by_another_client(peer, client, scan, f
     assert has_thumbnail(peer, image)
 
 
+def test_a_restored_thumbnail_returns_with_its_file(peer, client, folder):
+    image = edit(client, "1.tif", thumbnail=False)
+    (folder / "1.tif").rename("f/one.tif")
+    peer.run("publish", "f")
+    peer.run("publish", "f", "--force")
+    take_away(peer, "one.tif").rename("f/one.tif")
+    peer.run("publish", "f")
+    assert has_thumbnail(peer, image)
+
+
 def test_the_rescan_of_a_file_that_was_kept_out_is_not_published(peer, client, scan, folder):
     peer.run("remove", "--keep-out", scan("f/private.tif", 5))
     assert in_doubt(peer, Path(scan("f/private.tif", 5.1)).parent).keys() == {"f/private.tif"}

@@ -322,15 +322,17 @@ Task<HttpResponse> Api::answer(HttpRequest request) {
   const double client_share = clients_.count(request.client_name(), route.changes_something() ? kSearchesInAWrite : 1);
   Outcome<HttpResponse> outcome =
       Failure{Failure::Kind::busy, "this peer is answering as many such requests as it can; try again shortly"};
+  bool settles_try = false;
   if (is_ending_ && route.needs_network) {
     outcome = has_left();
   } else if (size_t& in_flight = in_flight_[route.handler];
              dht::is_within(route.most_at_once, in_flight, client_share)) {
     ++in_flight;
-    outcome = co_await dispatch(std::move(request), client_share);
+    outcome = co_await dispatch(std::move(request), client_share, &settles_try);
     --in_flight;
   }
   HttpResponse response = outcome ? std::move(*outcome) : HttpResponse::of(outcome.failure());
+  response.settles_try = settles_try;
   const Duration took = site_.runtime.clock.now() - arrived;
   site_.request_times[{route.method, route.path}].add(response.status, took);
   if (route.changes_something()) {
@@ -356,7 +358,7 @@ std::string Api::common_headers(std::string_view /*origin*/) const {
   return fmt::format("Mosaic-Clock: {}\r\n", clock_.reading());
 }
 
-Reply Api::dispatch(HttpRequest request, double client_share) {
+Reply Api::dispatch(HttpRequest request, double client_share, bool* settles_try) {
   if (request.waited > 0us) {
     site_.node.rpc().note_wait(request.waited);
   }
@@ -381,6 +383,8 @@ Reply Api::dispatch(HttpRequest request, double client_share) {
     }
     const Outcome<Time> not_after = clock_.parse_limit(request.not_after);
     if (!not_after) {
+      // The client keeps its id when it adds a clock.
+      *settles_try = true;
       co_return not_after.failure();
     }
     call.is_awaited = [&clock = site_.runtime.clock, limit = *not_after, has_gone = request.client_has_gone] {
@@ -390,10 +394,12 @@ Reply Api::dispatch(HttpRequest request, double client_share) {
       co_return search::abandoned();
     }
   }
-  if (route.changes_something() && !request.try_id.empty() && !request.not_after.empty()) {
+  if (route.changes_something() && !request.try_id.empty() && !request.not_after.empty() &&
+      site_.node.dht().directory().has_routes()) {
+    *settles_try = true;
     const bool may_be_balanced = request.not_after.find(',') != std::string::npos || !request.forwarded_for.empty();
     const Time asked = site_.runtime.clock.now();
-    if (!co_await repeats_.is_first(request.try_id, may_be_balanced && site_.node.dht().directory().has_routes())) {
+    if (!co_await repeats_.is_first(request.try_id, may_be_balanced)) {
       co_return repeated();
     }
     request.waited += site_.runtime.clock.now() - asked;

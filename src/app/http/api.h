@@ -21,7 +21,7 @@ class Api final : public HttpService {
   std::string common_headers(std::string_view origin) const override;
 
  private:
-  Reply dispatch(HttpRequest request, double client_share);
+  Reply dispatch(HttpRequest request, double client_share, bool* settles_try);
   // Before the peer ends: refuses new requests, and waits a while for those that it has taken.
   Task<> finish_requests();
 

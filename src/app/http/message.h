@@ -61,6 +61,8 @@ struct HttpResponse {
   std::shared_ptr<const std::string> shared_body;
   // Further header lines, each ending in CRLF.
   std::string headers;
+  // No other copy of the request's try can be carried out after the client's next one. See repeats.h.
+  bool settles_try = false;
   // Ends the peer, once the response has been sent or could not be.
   std::function<void()> afterwards;
 

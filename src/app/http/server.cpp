@@ -227,6 +227,7 @@ class Connection {
 
     HttpRequest request = head_of(*parser_, client_);
     origin_ = request.origin;
+    is_proxied_try_ = !request.try_id.empty() && !request.forwarded_for.empty();
     const bool with_body = request.method != "HEAD";
     const Outcome<BodyLimit> limit = shared_.service.screen(request);
     tenant_ = request.tenant();
@@ -316,6 +317,9 @@ class Connection {
       // Assigning to a string may keep its memory.
       std::ignore = std::exchange(response, HttpResponse::of(busy));
     }
+    if (response.status == 503 && !response.settles_try && is_proxied_try_) {
+      response.headers += "Mosaic-Repeated: true\r\n";
+    }
     const std::string head = serialize_head(response, keep_alive, shared_.service.common_headers(origin_));
     co_return co_await send(head, with_body ? response.bytes() : "");
   }
@@ -343,6 +347,7 @@ class Connection {
   tcp::socket socket_;
   Address client_;
   std::string origin_;
+  bool is_proxied_try_ = false;
   boost::beast::flat_buffer buffer_{kBodyReadBytes};
   std::optional<Parser> parser_;
   // Of the latest request.

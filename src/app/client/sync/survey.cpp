@@ -4,6 +4,7 @@
 
 #include "app/client/label_change.h"
 #include "search/hex.h"
+#include "search/records/rank.h"
 
 namespace mosaic::app::client::sync {
 namespace {
@@ -32,6 +33,20 @@ ImageId id_of(const Json& item) { return ImageId::parse(item.at("id").get<std::s
 NameTag name_of(const Json& item) {
   return item.contains("name_tag") ? search::from_hex<NameTag>(item["name_tag"].get<std::string>()).value()
                                    : tag_of(item.at("name").get<std::string>());
+}
+
+search::Rank rank_of(const Json& item) {
+  return search::Rank::parse(item.at("version").get<std::string>()).value_or(search::Rank());
+}
+
+// A tombstone keeps its withdrawal for good, though the user may have lifted that under another name.
+bool was_shown_since(const Json& ending, const Json& record) {
+  const auto shows_it_later = [&](const Json& other) {
+    return !other.value("thumbnail_withdrawn", false) && rank_of(other) > rank_of(ending);
+  };
+  return std::ranges::any_of(std::array{"listings", "ended"}, [&](const char* part) {
+    return std::any_of(record.at(part).begin(), record.at(part).end(), shows_it_later);
+  });
 }
 
 }  // namespace
@@ -195,7 +210,7 @@ void Survey::merge(ImageId image, const Json& record) {
     versions_[key] = item.at("version");
     names.insert(key.name);
     is_removal_the_last_word &= versions_[key] == removal;
-    if (item.value("thumbnail_withdrawn", false)) {
+    if (item.value("thumbnail_withdrawn", false) && !was_shown_since(item, record)) {
       holdings_.mark_ended_withdrawn(key);
     }
   }
