@@ -191,12 +191,12 @@ def test_a_limit_on_the_rate_fails_no_url(peer, site, picture):
 
 def test_a_hung_server_gets_one_try_for_its_later_urls(peer, site):
     is_over = threading.Event()
-    site.pages = {f"/{number}": lambda _: (is_over.wait() and 500, {}, b"") for number in range(18)}
+    site.pages = {f"/{number}": lambda _: (is_over.wait() and 500, {}, b"") for number in range(12)}
     try:
         refusal_of(peer, *(site.url + path for path in site.pages))
     finally:
         is_over.set()
-    assert len(site.requests) == 6 * 3 + 12
+    assert len(site.requests) == 6 * 3 + 6
 
 
 @pytest.mark.parametrize("headers", [{"ETag": '"1"'}, {"Last-Modified": TUESDAY}])

@@ -22,7 +22,6 @@ constexpr int kMostTries = 3;
 constexpr seconds kLongestWait{60};
 // Keeps the clock from overflowing.
 constexpr seconds kLongestAbsence = std::chrono::years(1);
-constexpr seconds kSilenceOfHungServer{5};
 constexpr long kTooManyRequests = 429;
 constexpr std::array kPassingFailures = {408L, kTooManyRequests, 500L, 502L, 503L, 504L};
 
@@ -57,11 +56,10 @@ class Server {
   }
 
   // A request that waits keeps its turn at this server, so the others do not spend their tries on the same outage.
-  WebAnswer ask_patiently(const Destination& to, WebRequest request) {
+  WebAnswer ask_patiently(const Destination& to, const WebRequest& request) {
     const std::lock_guard turn(turns_);
     // Each URL is still asked for, since the server may hang only on some.
     const bool seems_hung = timeouts_in_a_row_ >= kRequestsAtOnce;
-    request.longest_silence = seems_hung ? kSilenceOfHungServer : request.longest_silence;
     size_t served_before = served_;
     for (int tries = 1;;) {
       WebAnswer answer = ask_once(to, request);

@@ -15,6 +15,7 @@ namespace mosaic::app::client {
 namespace {
 
 constexpr long kSecondsToConnect = 30;
+constexpr long kSecondsOfSilence = 60;
 constexpr long kSecondsInAll = 1800;
 
 class Transfer {
@@ -104,9 +105,9 @@ std::optional<WebAnswer> exchange_with(const Destination& to, const WebRequest& 
   transfer.set(CURLOPT_NOBODY, request.file.empty() ? 1L : 0L);
   transfer.set(CURLOPT_FAILONERROR, 1L);
   transfer.set(CURLOPT_NOSIGNAL, 1L);
-  transfer.set(CURLOPT_CONNECTTIMEOUT, std::min(kSecondsToConnect, request.longest_silence.count()));
+  transfer.set(CURLOPT_CONNECTTIMEOUT, kSecondsToConnect);
   transfer.set(CURLOPT_LOW_SPEED_LIMIT, 1L);
-  transfer.set(CURLOPT_LOW_SPEED_TIME, request.longest_silence.count());
+  transfer.set(CURLOPT_LOW_SPEED_TIME, kSecondsOfSilence);
   transfer.set(CURLOPT_TIMEOUT, kSecondsInAll);
   transfer.set(CURLOPT_MAXFILESIZE_LARGE, static_cast<curl_off_t>(request.most_bytes));
   transfer.set(CURLOPT_WRITEFUNCTION, &Body::append);

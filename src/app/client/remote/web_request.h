@@ -15,7 +15,6 @@ struct WebRequest {
   size_t most_bytes = 0;
   // The `ETag` of a body that is not wanted.
   std::string unless_tag;
-  std::chrono::seconds longest_silence{60};
 };
 
 struct WebAnswer {
