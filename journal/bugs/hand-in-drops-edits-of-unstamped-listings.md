@@ -7,6 +7,7 @@ The other compared it with the network's copy of an old tombstone, whose past di
 
 **Fix.** Texts with a stamp are later than an unsigned entry's. An offer that has the same tombstone is judged by its own copy of it. Neither costs anything.
 
-**Not covered.** A hand-in still deletes its file if two statements without stamps stay undecided.
+Two statements without stamps, from different pasts, stay undecided: their versions are unrelated, and nothing else was stored. The hand-in at first deleted its side with its file.
+It now keeps those records in a backup in the peer's folder. Letting the listing win would undo removals on a guess.
 
-**Test.** `Unstamped.AnEditFromAnotherPastCounts`.
+**Tests.** `Unstamped.AnEditFromAnotherPastCounts`, `AHandInKeepsWhatItCannotOrderAsABackup`.

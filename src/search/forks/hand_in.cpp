@@ -141,7 +141,7 @@ Task<> HandIn::hand_in_files(Kind kind) {
     std::optional<std::string> flaw;
     if (const std::shared_ptr<const MappedFile>& mapped = opened.file) {
       Task<std::optional<std::string>> handing_in =
-          kind == Kind::records ? hand_in_records(mapped->bytes()) : hand_in_traces(mapped->bytes());
+          kind == Kind::records ? hand_in_records(mapped->bytes(), file->number) : hand_in_traces(mapped->bytes());
       flaw = co_await handing_in;
     }
     if (flaw) {
@@ -168,7 +168,7 @@ Task<> HandIn::forget_flaw_once_deleted(std::string name) {
   flaws_.erase(name);
 }
 
-Task<std::optional<std::string>> HandIn::hand_in_records(std::string_view file) {
+Task<std::optional<std::string>> HandIn::hand_in_records(std::string_view file, uint64_t number) {
   ArchiveReader reader(file);
   std::vector<CopiedItem> items;
   while (std::optional<CopiedItem> item = reader.next()) {
@@ -176,12 +176,20 @@ Task<std::optional<std::string>> HandIn::hand_in_records(std::string_view file) 
   }
   Absorbed total;
   co_await dht::in_turns(runtime_.clock, items.size(), kItemsAtOnce,
-                         [&](size_t i) { return absorb(std::move(items[i]), &total); });
+                         [&](size_t i) { return absorb(&items[i], &total); });
   if (total.taken + total.undecided + total.refused > 0) {
     runtime_.log.info(fmt::format(
         "handed in at least {} listings and removals that the network lacked. It refused {}, and kept its own in place "
         "of {} that are too old to compare",
         total.taken, total.refused, total.undecided));
+  }
+  std::erase_if(items, [](const CopiedItem& item) { return item.entries.empty(); });
+  if (!items.empty()) {
+    const std::string name = fmt::format("not-merged-{:016x}.backup", number);
+    if (!co_await runtime_.disk.replace(name, archive_of(items))) {
+      co_return "has records that could be neither merged nor saved apart";
+    }
+    runtime_.log.warn(fmt::format("{} in this peer's folder keeps the records that could not be merged", name));
   }
   co_return reader.flaw() == ArchiveReader::Flaw::none ? std::nullopt : std::optional(reader.describe_flaw());
 }
@@ -199,11 +207,14 @@ Task<std::optional<std::string>> HandIn::hand_in_traces(std::string_view file) {
   co_return std::nullopt;
 }
 
-Task<> HandIn::absorb(CopiedItem item, Absorbed* total) {
+Task<> HandIn::absorb(CopiedItem* item, Absorbed* total) {
   for (;;) {
-    const Outcome<Absorbed> outcome = co_await restorer_.absorb(item, runtime_.clock.now() + kTimeToAbsorb);
+    const Outcome<Absorbed> outcome = co_await restorer_.absorb(*item, runtime_.clock.now() + kTimeToAbsorb);
     if (outcome || outcome.failure().kind != Failure::Kind::busy) {
       *total += outcome ? *outcome : Absorbed{.refused = 1};
+      if (outcome && outcome->undecided + outcome->refused == 0) {
+        *item = {};
+      }
       co_return;
     }
     co_await Sleep(runtime_.clock, runtime_.random.jitter(kRetryPause));

@@ -32,9 +32,10 @@ class HandIn {
   Task<> hand_in_files(SetAsideFile::Kind kind);
   Task<> forget_flaw_once_deleted(std::string name);
   // These return what is wrong with the file, if anything is.
-  Task<std::optional<std::string>> hand_in_records(std::string_view file);
+  Task<std::optional<std::string>> hand_in_records(std::string_view file, uint64_t number);
   Task<std::optional<std::string>> hand_in_traces(std::string_view file);
-  Task<> absorb(CopiedItem item, Absorbed* total);
+  // Empties the item, unless the network has left some of it undecided or refused.
+  Task<> absorb(CopiedItem* item, Absorbed* total);
 
   Runtime& runtime_;
   dht::Dht& dht_;

@@ -1,5 +1,7 @@
 #include <gtest/gtest-spi.h>
 
+#include "search/archive/archive_file.h"
+#include "search/forks/set_aside.h"
 #include "tests/search/archive/backed_up_network.h"
 
 namespace mosaic::search {
@@ -341,6 +343,24 @@ TEST_F(Unstamped, AListingOfAnotherPastUndoesNoRemoval) {
     EXPECT_EQ(network.restore({removal(7, 92, name), listing(8, 100)}).undecided, 1);
     EXPECT_EQ(network.texts(1), Texts());
   }
+}
+
+TEST_F(Unstamped, AHandInKeepsWhatItCannotOrderAsABackup) {
+  BackedUpNetwork network;
+  network.restore({listing(7, 92)});
+  const auto disk = [&]() -> Disk& { return network.world.host(0).runtime().disk; };
+  const std::string file = SetAsideFile{.number = 1}.name();
+  ASSERT_TRUE(network.world.run(disk().replace(file, archive_of(Backup{listing(8, 100)}))));
+  network.crash(0);
+  network.start(0);
+  network.world.run_for(2min);
+  EXPECT_EQ(network.texts(1), Texts{"a=92"});
+  EXPECT_EQ(disk().map(file), nullptr);
+  const auto kept = disk().map("not-merged-0000000000000001.backup");
+  ASSERT_NE(kept, nullptr);
+  BackedUpNetwork fresh(2);
+  fresh.restore(ArchiveReader(kept->bytes()).rest());
+  EXPECT_EQ(fresh.texts(1), Texts{"a=100"});
 }
 
 TEST_F(Unstamped, ARemovalOfAnotherPastEndsNoListing) {
