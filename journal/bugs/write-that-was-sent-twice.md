@@ -14,6 +14,7 @@
 | Ask the first holder for every write | One more round trip and range for all, for a fault that needs a balancer |
 
 Its tester, a model, found a gap. A peer without a network answered `busy` before anybody had noted the id, and the client tried again under a new one. So behind a proxy every `busy` has `Mosaic-Repeated`, unless the id was noted. Such a client waits 12 s where it waited one. `test_a_busy_peer_that_has_not_noted_a_try_says_so` shows it.
+The fix also made an outage read as "another copy may be under way". Silence now gets the usual advice to look for peers that are down.
 
 **What remains.** The memory lasts for two minutes, and goes with the first holder. A balancer that sets no `X-Forwarded-For` is not noticed until the client has met two of its peers.
 

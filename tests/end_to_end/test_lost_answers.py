@@ -6,6 +6,7 @@ import socket
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import numpy as np
@@ -113,6 +114,25 @@ def test_a_write_that_a_proxy_has_repeated_at_once_overrides_nothing(network, cl
     client.publish(descriptors, title="Later")
     assert held[0].send_to(first)[0] == 503
     assert [listing.title for listing in client.get(image_id)] == ["Later"]
+
+
+def test_an_outage_behind_a_proxy_is_not_blamed_on_a_second_copy():
+    with running_network(3) as network:
+        survivor, *others = network.peers
+
+        def forward(request):
+            request.headers["X-Forwarded-For"] = "127.0.0.1"
+            return request.send_to(survivor)
+
+        def refusal(url):
+            with pytest.raises(Busy) as refused:
+                Client(url, survivor.token, patience_s=0).remove("0" * 32)
+            return str(refused.value)
+
+        for peer in others:
+            peer.kill()
+        with proxying(forward) as url, ThreadPoolExecutor(4) as pool:
+            assert not [message for message in pool.map(refusal, [url] * 4) if "another copy" in message]
 
 
 @pytest.mark.parametrize(("limit_ms", "repeated"), [(0, "true"), (10**12, None)], ids=["too late", "in time"])

@@ -255,10 +255,10 @@ Outcome<const Route*> find_route(const HttpRequest& request) {
                            : fmt::format("{:.200} takes {}, not {:.20}", request.path, other_methods, request.method));
 }
 
-HttpResponse repeated() {
-  HttpResponse response =
-      HttpResponse::of({Failure::Kind::busy,
-                        "another copy of this try may be under way; repeat it once its Mosaic-Not-After has passed"});
+HttpResponse repeated(bool is_sure) {
+  const Failure second_copy{
+      Failure::Kind::busy, "another copy of this try may be under way; repeat it once its Mosaic-Not-After has passed"};
+  HttpResponse response = HttpResponse::of(is_sure ? second_copy : search::not_saved("the write"));
   response.headers += "Mosaic-Repeated: true\r\n";
   return response;
 }
@@ -399,8 +399,9 @@ Reply Api::dispatch(HttpRequest request, double client_share, bool* settles_try)
     *settles_try = true;
     const bool may_be_balanced = request.not_after.find(',') != std::string::npos || !request.forwarded_for.empty();
     const Time asked = site_.runtime.clock.now();
-    if (!co_await repeats_.is_first(request.try_id, may_be_balanced)) {
-      co_return repeated();
+    const std::optional<bool> is_first = co_await repeats_.is_first(request.try_id, may_be_balanced);
+    if (is_first != true) {
+      co_return repeated(is_first.has_value());
     }
     request.waited += site_.runtime.clock.now() - asked;
   }

@@ -30,7 +30,7 @@ Repeats::Repeats(Runtime& runtime, dht::Dht& dht) : runtime_(runtime), dht_(dht)
   });
 }
 
-Task<bool> Repeats::is_first(std::string id, bool at_any_peer) {
+Task<std::optional<bool>> Repeats::is_first(std::string id, bool at_any_peer) {
   const Time now = runtime_.clock.now();
   if (arrived_here_.find(question(id)) != nullptr) {
     co_return false;
@@ -42,7 +42,10 @@ Task<bool> Repeats::is_first(std::string id, bool at_any_peer) {
   const uint64_t number = runtime_.random();
   const dht::WriteResult result =
       co_await dht_.take_version_unless_refused(question(id, bytes_of(number)), now + kTimeLimit);
-  co_return result.version != dht::Version::none;
+  if (result.version == dht::Version::none && result.refusals.empty()) {
+    co_return std::nullopt;
+  }
+  co_return result.refusals.empty();
 }
 
 }  // namespace mosaic::app

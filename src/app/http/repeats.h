@@ -2,6 +2,7 @@
 // that arrives first is carried out.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "dht/dht.h"
@@ -16,8 +17,8 @@ class Repeats {
   Repeats(Runtime& runtime, dht::Dht& dht);
 
   // Whether no other copy of the try with that id has arrived, as far as is remembered. With `at_any_peer`, the first
-  // holder of the id's key decides, and its silence counts as no.
-  Task<bool> is_first(std::string id, bool at_any_peer);
+  // holder of the id's key decides. Nothing if that is silent.
+  Task<std::optional<bool>> is_first(std::string id, bool at_any_peer);
 
  private:
   Runtime& runtime_;

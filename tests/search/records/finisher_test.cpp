@@ -522,6 +522,7 @@ TEST_F(Tidying, DeletesPostingsBodyThumbnailAndText) {
   const StoredListing ended = network.stored_at(holders[0], id).listings.at(0);
   const std::string tombstone = network.node(holders[0]).store().get(id.key, ended.entry_name(id))->value;
   EXPECT_TRUE(parse_statement(tombstone)->removed());
+  EXPECT_LE(tombstone.size(), 128);
   EXPECT_EQ(tombstone.find("tttttttt"), std::string::npos);
   EXPECT_EQ(bytes_stored("l"), 4 * tombstone.size()) << "only the signed tombstone is left";
   ASSERT_TRUE(network.publish(kOurs, image));
