@@ -27,4 +27,6 @@ The next 40,000 had three. One was a count that was true, since a replacement ha
 | Two replacements that spare each other both take over one listing's texts | The one whose tombstone came second could go round again. It would erase texts that both clients wanted |
 | A loser with `unless_removed` gives way, where a third write would have made it 404 | It could always take a turn. Most such races of two would then end in `busy` and 404 |
 
+A tester of these fixes, a model, saw one more on real peers, which is open too. Two replacements by one image raced with a withdrawal on the old one. By reading, the second inherited that and dropped its thumbnail, and the first then went round again with `thumbnail=true`. The listing had the second's link, and no thumbnail.
+
 **Cost.** A loser of a race takes up to four more round trips. Nothing changes for a write that meets no other.
