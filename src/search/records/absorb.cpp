@@ -82,6 +82,12 @@ Task<wire::AbsorbReply> Absorber::serve(wire::AbsorbRequest request) {
   if (!catalogue) {
     co_return reply;
   }
+  // A listing from a network of a later level would borrow parts that not all holders show.
+  for (auto& [name, offered] : offer->statements) {
+    if (dht_.level() < kLevelOfPartStamps) {
+      offered.statement.clear_part_ages();
+    }
+  }
   AbsorbRun run(runtime_.clock, dht_, store_, index_, std::move(*offer), deadline);
   const std::optional<Absorbed> absorbed =
       request.only_counts() ? run.count(*catalogue) : co_await run.run(std::move(*catalogue));

@@ -166,6 +166,21 @@ TEST_F(Forks, PreconditionsNoticeAMergedText) {
   expect_after_merging({}, "");
 }
 
+TEST_F(Forks, NoListingOfAnEarlierLevelBorrowsAText) {
+  then(one).edit(1, {.name = "a", .title = "new"});
+  then(other).edit(1, {.name = "a", .rights = "CC0"});
+  BackedUpNetwork earlier(3, 0, {}, {.highest = kLevelOfPartStamps - 1});
+  earlier.restore(one.back_up());
+  earlier.restore(other.back_up());
+  EXPECT_EQ(earlier.texts(1), Texts{"a=old"});
+  const auto is_refused = [&](const CopiedItem& item) {
+    return earlier.node(kOurs).restorer().refuse_later_level(item).has_value();
+  };
+  EXPECT_EQ(std::ranges::count_if(other.back_up(), is_refused), 0);
+  other.restore(one.back_up());
+  EXPECT_EQ(std::ranges::count_if(other.back_up(), is_refused), 2);
+}
+
 TEST_F(Forks, ABorrowedTextCannotBeForged) {
   then(one).edit(1, {.name = "a", .title = "signed"});
   then(other).edit(1, {.name = "a", .rights = "CC0"});
