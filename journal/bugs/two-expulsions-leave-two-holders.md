@@ -20,4 +20,5 @@
 
 **Cost.** Two round trips and a sync for the first cut, and two more round trips for each later one. If the claim is not saved in 6 s, the expelled are `handing over` until it is. A claim whose order was lost delays the next cut by 10 s.
 
-**Tests.** `Expulsions.TwoAtOnceLeaveThreeHolders` and `FiveStubbornHoldersAtOnceGoOneAfterAnother`.
+**Tests.** `Expulsions.ACutWhoseKeyComesLateIsCountedAllTheSame` fails without the claim, and `TwoAtOnceLeaveThreeHolders` without the wait.
+That one and `FiveStubbornHoldersAtOnceGoOneAfterAnother` pass without the claim, so the old expected failure had shown only the second cause.

@@ -166,6 +166,22 @@ TEST_F(Expulsions, FiveStubbornHoldersAtOnceGoOneAfterAnother) {
   }
 }
 
+TEST_F(Expulsions, ACutWhoseKeyComesLateIsCountedAllTheSame) {
+  found(4, 2);
+  const std::array orders{draft(peers[0], only(peers[2])), draft(peers[0], only(peers[3]))};
+  std::set<Dismissed> both;
+  for (Peer& peer : peers | std::views::drop(2)) {
+    both.insert({peer.papers->card().standing(), peer.node->dht().self().id});
+  }
+  // By itself, a warden would choose the other.
+  const Bans late{{orders[0].id(), orders[1].id()}, {*both.begin()}, {*both.rbegin()}};
+  CutClaim none;
+  ASSERT_EQ(world.run(claim_cut(&peers[1].node->dht(), &none, {both.rbegin()->peer}, Time::max())), Claiming::won);
+  std::ranges::for_each(orders, std::bind_front(&Papers::add, &*peers[0].papers));
+  give(peers[0], orders[0]);
+  EXPECT_EQ(peers[0].papers->bans().joined_with(late, peers[0].ledger()).spared.size(), 1);
+}
+
 TEST_F(Expulsions, AClaimWhoseOrderWasLostHoldsUpNoCutForLong) {
   found(5, 1);
   CutClaim none;
