@@ -6,7 +6,8 @@
 
 **Cause.** [An unmarked pyramid](../pictures-passed-over.md#a-pyramid-whose-levels-are-not-marked) is known by its sizes alone.
 
-**Fix.** In [version 5](../features-version-5.md), a directory of the right size is a level only if it shows the one before. Both are cut into cells of 8 pixels, and the steps between neighbouring cells must correlate by over 0.7.
+**Fix.** In [version 5](../features-version-5.md), a directory of the right size is a level only if it shows its page. Both are cut into cells of 8 pixels, and the steps between neighbouring cells must correlate by over 0.6 for the first level, and 0.3 for the second.
+The table is from our first limit, 0.7. A tester then dropped every other pixel of a plan with lines one pixel wide, and its levels became pages. We had also compared each level with the one before, and two levels may keep different lines. Six such plans now get at least 0.68 and 0.46, and different pages of text in one layout at most 0.57 at the first.
 We took steps and not brightness, since any two landscapes share a bright top.
 
 | four directories that halve | judged rightly |

@@ -21,6 +21,9 @@ inline constexpr uint32_t kFeaturesVersion = 5;
 
 inline constexpr std::string_view kJpegSignature = "\xFF\xD8";
 
+// No processor has more that a decoder chooses from.
+inline constexpr uint16_t kMostInstructionSets = 5;
+
 // How a file is to be read.
 struct Reading {
   enum class Purpose : uint32_t {

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from .peers import PROGRAM, sure
+from .peers import PROGRAM, patiently, sure
 from .pictures import detailed, save
 from .test_tiff_and_raw_files import raw_file
 
@@ -123,7 +123,7 @@ def test_the_photograph_outlasts_its_cut_out_whose_former_id_it_has(peer, by_syn
     if by_sync:
         peer.must("publish", whole, "--name", "whole")
     else:
-        peer.save(whole.read_bytes(), name="whole.png")
+        peer.save(whole.read_bytes(), name="whole")
     assert [listing["id"] for listing in peer.catalogue()] == [former] * 2
     peer.must("remove", "scans/a.psd")
     assert [Path(name).stem for name, _ in listed(peer)] == ["whole"]
@@ -133,3 +133,33 @@ def test_it_stays_blocked(peer):
     peer.must("block", "--image", published_formerly(peer, "a.jxl"), "--reason", "a complaint")
     assert "blocked" in peer.run("publish", "scans").stderr
     assert not peer.listings_of("scans/a.jxl")
+
+
+@each_kind
+def test_unless_removed_moves_it_and_keeps_it_removed(peer, name):
+    former = published_formerly(peer, name)
+    file = Path("scans", name)
+    peer.save(features_of_version_4(file), name="removed")
+    sure(lambda: peer.remove_named("removed"))
+    sure(lambda: peer.edit(former, name=name, thumbnail=False))
+    for _ in range(2):
+        assert peer.get(peer.save(file.read_bytes(), name=name, unless_removed=True), "/thumbnail").status == 404
+        assert patiently(lambda: peer.publish(file.read_bytes(), name="removed", unless_removed=True)).status == 404
+    assert listed(peer) == [(name, "Kept")]
+
+
+def test_a_new_cut_out_takes_nothing_from_its_photograph(peer):
+    peer.save(save("whole.png", detailed(1).convert("L")).read_bytes(), name="whole", title="Whole")
+    Path("a.psd").write_bytes(cut_out())
+    assert peer.run("get", "a.psd").returncode == 1
+    peer.must("publish", "a.psd")
+    assert listed(peer) == [("a.psd", ""), ("whole", "Whole")]
+
+
+def test_an_albums_new_pages_follow_its_first_under_another_name(peer):
+    former = published_formerly(peer, "a.tif")
+    sure(lambda: peer.edit(former, name="a.tif", thumbnail=False))
+    Path("scans/a.tif").rename("scans/b.tif")
+    peer.must("publish", "scans")
+    assert listed(peer)[-4:] == [("b.tif", "Kept")] * 4
+    assert {peer.get(listing["id"], "/thumbnail").status for listing in peer.catalogue()} == {404}

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from PIL import Image
+from PIL import Image, ImageDraw
 
 from .marks import open_bug, require
 from .peers import patiently
@@ -310,3 +310,12 @@ def test_a_page_that_continues_a_pyramids_sizes_is_published(site):
     save("album.tif", *(detailed(page // 3, (300, 220)).resize((2400 >> page, 1760 >> page)) for page in range(4)))
     peer.must("publish", "album.tif")
     assert len(peer.catalogue()) == 2
+
+
+def test_a_plans_pyramid_that_drops_pixels_is_one_page(site):
+    peer = site.found(3)[0]
+    plan, chance = Image.new("L", (1500, 1100), 255), np.random.default_rng(1)
+    for x, y, width, height in chance.integers(20, (1300, 900, 200, 200), (150, 4)):
+        ImageDraw.Draw(plan).rectangle([x, y, x + width, y + height], outline=0)
+    peer.must("publish", save("plan.tif", *(plan.resize((1500 >> n, 1100 >> n), Image.NEAREST) for n in range(5))))
+    assert len(peer.catalogue()) == 1

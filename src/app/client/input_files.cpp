@@ -24,8 +24,6 @@ namespace fs = std::filesystem;
 
 // Over the size of the most descriptors as floats.
 constexpr size_t kMaxDescriptorFileBytes = size_t{2} << 20;
-// No processor has more that a decoder chooses from.
-constexpr uint16_t kMostInstructionSets = 5;
 constexpr auto kImageEndings = std::to_array<std::string_view>(
     {".3fr",   ".arw", ".avif", ".bmp",  ".bvecs", ".cr2", ".cr3", ".crw",  ".dcr",  ".dng",  ".erf", ".fff",
      ".fvecs", ".gif", ".heic", ".heif", ".hif",   ".iiq", ".j2k", ".jfif", ".jp2",  ".jpeg", ".jpg", ".jpx",
@@ -107,8 +105,6 @@ std::string read_descriptor_file(const fs::path& path) {
 }  // namespace
 
 bool has_image_ending(const fs::path& path) { return std::ranges::count(kImageEndings, ending_of(path)) > 0; }
-
-bool has_photoshop_ending(const fs::path& path) { return ending_of(path) == ".psd" || ending_of(path) == ".psb"; }
 
 bool is_compressed_without_checksum(const fs::path& path) {
   return std::ranges::count(kEndingsWithoutChecksum, ending_of(path)) > 0;
@@ -212,7 +208,7 @@ std::vector<FormerId> former_ids_of(const InputFile& file, ExtractorPool& extrac
     add({.version = 3});
   }
   for (vision::Reading reading{.version = 4};
-       reading.instruction_sets_left_out < kMostInstructionSets && add(reading);) {
+       reading.instruction_sets_left_out < vision::kMostInstructionSets && add(reading);) {
     ++reading.instruction_sets_left_out;
   }
   static_assert(vision::kFeaturesVersion == 5, "every earlier version is read here");

@@ -38,7 +38,6 @@ struct InputFile {
 };
 
 bool has_image_ending(const std::filesystem::path& path);
-bool has_photoshop_ending(const std::filesystem::path& path);
 // By its ending: damage may pass unseen in it, and its length depends on what it shows.
 bool is_compressed_without_checksum(const std::filesystem::path& path);
 

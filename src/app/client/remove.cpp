@@ -9,6 +9,7 @@
 #include "app/client/output.h"
 #include "app/client/sync/advice.h"
 #include "app/client/sync/file_reader.h"
+#include "app/client/sync/former_listings.h"
 #include "app/client/sync/notes.h"
 #include "app/client/sync/places.h"
 #include "app/client/sync/remains.h"
@@ -249,15 +250,12 @@ void require_no_unread_pages(PeerClient& peer, const PossibleIds& possible) {
   }
 }
 
-// A former id may be another file's present one, as that of a cut-out is the whole photograph's. This takes such ids
-// out of `possible`, and removes only those of their listings that may be the file's.
+// Takes the former ids that other files have too out of `possible`, and removes only the file's listings of them.
 Json remove_from_shared_ids(PeerClient& peer, const InputFile& file, const sync::Survey& survey,
                             PossibleIds& possible) {
-  const auto is_of_other_file = [&](const sync::Entry& entry) {
-    const std::optional<sync::Note> note = entry.live ? sync::read_note(peer, entry.key) : std::nullopt;
-    return (note && note->features_version >= vision::kFeaturesVersion) ||
-           (entry.live && has_photoshop_ending(file.path) && has_image_ending(entry.live->name) &&
-            !has_photoshop_ending(entry.live->name));
+  const auto is_of_other_file = [&](sync::Entry entry) {
+    entry.note = entry.live ? sync::read_note(peer, entry.key) : std::nullopt;
+    return entry.live && !sync::may_be_former_listing(entry, file, sync::tag_of(as_utf8(file.name)));
   };
   Json counts = nothing_removed();
   for (const search::ImageId id : possible.former) {

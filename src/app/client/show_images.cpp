@@ -4,6 +4,7 @@
 #include "app/client/draft.h"
 #include "app/client/image_commands.h"
 #include "app/client/output.h"
+#include "app/client/sync/former_listings.h"
 
 namespace mosaic::app::client {
 namespace {
@@ -30,12 +31,15 @@ std::vector<search::ImageId> candidates_for(const InputFile& file) {
   }
 }
 
-std::string target_of(PeerClient& client, const std::vector<search::ImageId>& candidates) {
+std::string target_of(PeerClient& client, const InputFile& file, const std::vector<search::ImageId>& candidates) {
   const auto target = [](search::ImageId id) { return "/v1/images/" + id.text(); };
   for (const search::ImageId id : std::span(candidates).first(candidates.size() > 1 ? candidates.size() : 0)) {
     try {
-      client.get(target(id));
-      return target(id);
+      const Json listings = client.get(target(id)).at("listings");
+      const auto fits = [&](const Json& listing) { return sync::name_fits_former_listing(listing.at("name"), file); };
+      if (id == candidates.front() || std::any_of(listings.begin(), listings.end(), fits)) {
+        return target(id);
+      }
     } catch (const Rejected& rejected) {
       if (rejected.code != "not_found") {
         throw;
@@ -80,7 +84,7 @@ void show_image(const PeerOptions& peer, const std::filesystem::path& id_or_path
                 const std::filesystem::path& thumbnail_file) {
   const std::vector<search::ImageId> candidates = candidates_for({.path = id_or_path});
   PeerClient client(peer);
-  const std::string target = target_of(client, candidates);
+  const std::string target = target_of(client, {.path = id_or_path}, candidates);
   const Json image = with_all_listings(client, target);
   if (!thumbnail_file.empty()) {
     write_file(thumbnail_file, client.download(target + "/thumbnail", "JPEG", is_whole_jpeg));
@@ -98,7 +102,7 @@ void show_image(const PeerOptions& peer, const std::filesystem::path& id_or_path
 void show_audit(const PeerOptions& peer, const std::filesystem::path& id_or_path) {
   const std::vector<search::ImageId> candidates = candidates_for({.path = id_or_path});
   PeerClient client(peer);
-  const Json audit = client.get(target_of(client, candidates) + "/audit");
+  const Json audit = client.get(target_of(client, {.path = id_or_path}, candidates) + "/audit");
   print_answer(peer, audit,
                fmt::format("{}, each on at least {} and {}\n", counted(audit.at("postings"), "posting"),
                            counted(audit.at("min_copies"), "peer"), counted(audit.at("min_machines"), "machine")));

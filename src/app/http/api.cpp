@@ -414,7 +414,7 @@ Reply Api::dispatch(HttpRequest request, double client_share, bool* settles_try)
   } else if (!call.parameters.failure() && !names_stored_image) {
     Outcome<vision::Features> image =
         co_await site_.images.read(std::move(request.content_type), std::move(request.body), &call.parameters,
-                                   route.handler == search_images, client_share, request.tenant());
+                                   route.handler == search_images, client_share, request.tenant(), &call.former_ids);
     if (!image) {
       co_return image.failure();
     }

@@ -145,7 +145,8 @@ Outcome<BodyLimit> ImageReader::limit_for(std::string_view content_type) {
 }
 
 Task<Outcome<vision::Features>> ImageReader::read(std::string content_type, std::string body, Parameters* parameters,
-                                                  bool for_search, double client_share, std::string tenant) {
+                                                  bool for_search, double client_share, std::string tenant,
+                                                  std::set<search::ImageId>* former_ids) {
   Outcome<Format> format = format_of(content_type);
   if (*format == Format::form) {
     format = unwrap_form(content_type, body, *parameters);
@@ -169,12 +170,38 @@ Task<Outcome<vision::Features>> ImageReader::read(std::string content_type, std:
     case Format::features:
       co_return features_of(vision::parse_features(body));
     default:
+      // No JPEG has any, and so needs no second copy.
+      if (!for_search && parameters->flag("unless_removed") && !body.starts_with(vision::kJpegSignature)) {
+        co_return co_await extract_with_former_ids(std::move(body), page, client_share, std::move(tenant), former_ids);
+      }
       co_return co_await extract(
           std::move(body),
           for_search ? reading_for_search(page, parameters->flag("exhaustive"), parameters->text("region").value_or(""))
                      : vision::Reading{.page = page},
           client_share, std::move(tenant));
   }
+}
+
+Task<Outcome<vision::Features>> ImageReader::extract_with_former_ids(std::string picture, uint32_t page,
+                                                                     double client_share, std::string tenant,
+                                                                     std::set<search::ImageId>* former_ids) {
+  Outcome<vision::Features> present = co_await extract(picture, {.page = page}, client_share, tenant);
+  if (!present || !present->paging.is_revised) {
+    co_return present;
+  }
+  for (vision::Reading reading{.page = page, .version = 4};
+       reading.instruction_sets_left_out < vision::kMostInstructionSets; ++reading.instruction_sets_left_out) {
+    const Outcome<vision::Features> former = co_await extract(picture, reading, client_share, tenant);
+    if (!former && former.failure().kind == Failure::Kind::busy) {
+      co_return former;
+    }
+    if (!former) {
+      break;
+    }
+    former_ids->insert(search::ImageId::of(former->descriptors));
+  }
+  former_ids->erase(search::ImageId::of(present->descriptors));
+  co_return present;
 }
 
 Task<Outcome<vision::Features>> ImageReader::extract(std::string picture, vision::Reading reading, double client_share,

@@ -150,6 +150,44 @@ Json with_paging(Json answer, const vision::Paging& paging) {
   return answer;
 }
 
+// The picture's former ids that are listed under the name. Fails if one is blocked, or if its listing has ended and the
+// present id has none.
+Task<Outcome<std::set<search::ImageId>>> listed_former_ids(const Call* call, std::string name) {
+  search::Publisher& publisher = call->site.node.publisher();
+  const Time deadline = call->deadline();
+  const auto is_listed = [&](const search::Record& record) {
+    return std::ranges::any_of(record.own.listings, [&](const auto& listing) { return listing.label.name == name; });
+  };
+  std::set<search::ImageId> listed;
+  bool has_ended = false;
+  for (const search::ImageId id : call->former_ids) {
+    if (call->site.options.blocks->images.contains(id)) {
+      co_return Failure{Failure::Kind::forbidden,
+                        "the stewards have blocked this image, under its former id " + id.text()};
+    }
+    const Outcome<search::Record> record = co_await publisher.read_own(id, name, deadline);
+    if (!record) {
+      co_return record.failure();
+    }
+    if (is_listed(*record)) {
+      listed.insert(id);
+    }
+    has_ended |= record->own.removed || record->own.name_removed;
+  }
+  if (has_ended && listed.empty()) {
+    const Outcome<search::Record> present =
+        co_await publisher.read_own(search::ImageId::of(call->image->descriptors), name, deadline);
+    if (!present) {
+      co_return present.failure();
+    }
+    if (!is_listed(*present)) {
+      co_return Failure{Failure::Kind::not_found,
+                        "this listing was removed under its former id; leave out unless_removed to bring it back"};
+    }
+  }
+  co_return listed;
+}
+
 }  // namespace
 
 Reply publish_image(Call call) {
@@ -184,7 +222,18 @@ Reply publish_image(Call call) {
         "`page` and a name of its own",
         paging.pages));
   }
-  if (replace) {
+  if (!call.former_ids.empty()) {
+    const Time deadline = call.deadline();
+    const Outcome<std::set<search::ImageId>> former = co_await listed_former_ids(&call, edit.name);
+    if (!former) {
+      co_return former.failure();
+    }
+    call.time_limit = deadline - call.site.runtime.clock.now();
+    if (!replace && !former->empty() && !edit.name.empty()) {
+      only = *former;
+    }
+  }
+  if (replace || only) {
     const auto published =
         co_await publisher.replace(std::move(*call.image), std::move(edit), call.write_limit(), std::move(only));
     if (!published) {

@@ -47,6 +47,8 @@ struct Call {
   search::ImageId id;
   // For routes that take an image. Nothing if a search names a stored one instead.
   std::optional<vision::Features> image;
+  // See ImageReader::read.
+  std::set<search::ImageId> former_ids;
   // For routes that take any other body.
   std::string body;
   // From `deadline_ms`, or the route's default.

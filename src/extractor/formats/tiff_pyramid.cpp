@@ -60,8 +60,9 @@ std::vector<double> steps_in(const cv::Mat_<cv::Vec4b>& rgba, cv::Size grid) {
 }
 
 // `half` has the pixels of `level`. Writers reduce with any filter, or with none, so only coarse steps are compared.
-bool shows_another_picture(const cv::Mat& half, const TiffDirectory& level, const cv::Mat& whole) {
-  constexpr double kLeastCorrelation = 0.7;
+bool shows_another_picture(const cv::Mat& half, const TiffDirectory& level, const cv::Mat& whole, size_t halvings) {
+  // Dropping every other pixel of thin lines leaves about 0.7, and doing so twice about 0.5.
+  const double least_correlation = halvings == 1 ? 0.6 : 0.3;
   if (half.empty() || whole.empty()) {
     return false;
   }
@@ -81,7 +82,7 @@ bool shows_another_picture(const cv::Mat& half, const TiffDirectory& level, cons
     return std::inner_product(one.begin(), one.end(), other.begin(), 0.0);
   };
   return product(ours, ours) > 0 &&
-         product(ours, theirs) <= kLeastCorrelation * std::sqrt(product(ours, ours) * product(theirs, theirs));
+         product(ours, theirs) <= least_correlation * std::sqrt(product(ours, ours) * product(theirs, theirs));
 }
 
 // How many of the directories that follow the page show it again. Fine lines can alias into anything in small levels,
@@ -89,13 +90,12 @@ bool shows_another_picture(const cv::Mat& half, const TiffDirectory& level, cons
 size_t levels_that_show(std::span<const TiffDirectory> from_page, const LevelReader& read) {
   constexpr size_t kVouchingLevels = 2;
   const TiffDirectory& page = from_page.front();
-  cv::Mat whole = read(page, page);
+  const cv::Mat whole = read(page, page);
   for (size_t next = 1; next < from_page.size() && next <= kVouchingLevels; ++next) {
     const cv::Mat half = read(page, from_page[next]);
-    if (shows_another_picture(half, from_page[next], whole)) {
+    if (shows_another_picture(half, from_page[next], whole, next)) {
       return next - 1;
     }
-    whole = half;
   }
   return from_page.size() - 1;
 }

@@ -34,5 +34,33 @@ TEST(EarlierNotes, ADeletedFileGetsItsTextsThoughItOnceHadAnotherName) {
   }
 }
 
+TEST(EarlierNotes, TwinsTakeTheirOwnTextsToANewId) {
+  const ImageId former = Picture{.work = 1}.id();
+  const ImageId present = Picture{.work = 1, .scan = 1}.id();
+  Holdings holdings;
+  std::vector<File> files;
+  for (const char* name : {"one", "other"}) {
+    File& file = files.emplace_back();
+    file.name = name;
+    file.collection = Collection{2};
+    file.pages = {{.id = present, .former_ids = {former}}};
+    holdings.note({tag_of(name), former},
+                  {.collection = file.collection, .since = 1, .pages = 1, .features_version = 4});
+    holdings.put({tag_of(name), former}, {.name = name, .texts = {name, "", ""}});
+  }
+  World looks;
+  sync::Run run;
+  run.number = 2;
+  run.is_of_unread_file = [](const Entry&) { return false; };
+  const Plan plan = make_plan(files, holdings, run, looks);
+  for (const Stage& stage : plan.stages) {
+    std::ranges::for_each(stage, [&](const Write& write) { write.apply_to(holdings); });
+  }
+  for (const File& file : files) {
+    EXPECT_EQ(holdings.at({tag_of(file.name), present}).live.value_or(Listing()).texts[0], file.name);
+    EXPECT_FALSE(holdings.at({tag_of(file.name), former}).live);
+  }
+}
+
 }  // namespace
 }  // namespace mosaic::app::client::sync

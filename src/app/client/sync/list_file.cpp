@@ -160,12 +160,30 @@ class FileListing {
     }
   }
 
+  // Under its present id or a former one.
+  bool has_its_file(const Entry& entry) const {
+    return std::ranges::any_of(now_.files_named(entry.key.name), [&](const File* file) {
+      return std::ranges::any_of(file->pages, [&](const Page& page) { return page.is(entry.key.image); });
+    });
+  }
+
+  // It stood for the whole file, while the pages that were passed over had no listing.
+  void follow_first_page(const Page& page, const Entries& entries, Listing& listing) {
+    if (&page == &file_.pages.front()) {
+      first_page_ = listing;
+    } else if (first_page_ && page.was_passed_over && !any(entries, &Entry::was_listed)) {
+      listing.is_withdrawn |= first_page_->is_withdrawn;
+      listing.texts = kept_.empty() && earlier_.empty() ? first_page_->texts : listing.texts;
+    }
+  }
+
   void list(const Page& page) {
     const Key key{name_, page.id};
     const Entry& own = now_.holdings.at(key);
     const Entries entries = now_.entries_of(page);
     const Entries sources = those(entries, [&](const Entry& entry) {
-      return &entry != &own && entry.live && (entry.key.name == name_ || (is_ours(entry) && now_.is_loose(entry)));
+      return &entry != &own && entry.live &&
+             (entry.key.name == name_ || (is_ours(entry) && now_.is_loose(entry) && !has_its_file(entry)));
     });
     if (!own.live && !now_.run.is_vouched_for() && stays_out(page, entries, sources)) {
       note_removal(page, entries);
@@ -174,7 +192,8 @@ class FileListing {
     require_no_placeholder(page);
     const bool is_settled = own.live && is_ours(own);
     const Entries deleted = own.live || !sources.empty() ? Entries() : deleted_listings_of(page, entries);
-    const Listing listing = listing_for(page, entries, is_settled ? moving(sources) : sources, deleted);
+    Listing listing = listing_for(page, entries, is_settled ? moving(sources) : sources, deleted);
+    follow_first_page(page, entries, listing);
     if (!own.live) {
       require_same_document(listing, sources);
     }
@@ -246,9 +265,7 @@ class FileListing {
       return false;
     }
     if (const Entries origins = joined(sources, deleted); !origins.empty()) {
-      const auto has_no_file = [&](const Entry& entry) {
-        return is_ours(entry) && now_.file_with(entry.key) == nullptr;
-      };
+      const auto has_no_file = [&](const Entry& entry) { return is_ours(entry) && !has_its_file(entry); };
       if (sources.empty() && any(removed, has_this_name)) {
         return true;
       }
@@ -432,8 +449,7 @@ class FileListing {
     const auto leaves_it_to_the_name = [&](const Entry& old) {
       return is_withdrawn(old) && (file_.pages.size() == 1 || !old.note) && !has_taken_it_along(old);
     };
-    if (any(scans, is_withdrawn) || any(earlier_, leaves_it_to_the_name) ||
-        (page.was_passed_over && any(now_.entries_of(file_.pages.front()), is_withdrawn))) {
+    if (any(scans, is_withdrawn) || any(earlier_, leaves_it_to_the_name)) {
       return true;
     }
     // The file's own earlier scan is a later word on it than any listing that has ended.
@@ -541,6 +557,7 @@ class FileListing {
   const Entries earlier_;
   // Its pages that are listed under its name already.
   Entries kept_;
+  std::optional<Listing> first_page_;
   std::vector<Write> writes_;
 };
 

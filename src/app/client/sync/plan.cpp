@@ -110,7 +110,8 @@ class Planner {
     Entries homes;
     for (const File* file : now_.holders_of(old.key.image)) {
       for (const Page& page : file->pages) {
-        if (page.is(old.key.image) && goes_on(*file) && Situation::is_ours(old, *file)) {
+        if (page.is(old.key.image) && !page.strangers.contains(old.key) && goes_on(*file) &&
+            Situation::is_ours(old, *file)) {
           homes.push_back(&now_.entry_of(*file, page));
         }
       }

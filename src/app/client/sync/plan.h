@@ -29,6 +29,8 @@ struct Page {
   ImageId id;
   // Those that earlier versions of the features gave it. They count as the page itself.
   std::vector<ImageId> former_ids;
+  // The entries of those ids that are other files'.
+  std::set<Key> strangers;
   // Version 4 of the features may have taken it for a level of a pyramid, which a removal or withdrawal would have
   // missed.
   bool was_passed_over = false;

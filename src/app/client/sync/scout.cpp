@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "app/client/sync/former_listings.h"
 #include "vision/features_format.h"
 
 namespace mosaic::app::client::sync {
@@ -209,7 +210,7 @@ bool Scout::read_former_ids(BatchWorker& worker, size_t position) {
   reader_.read_former_ids(selection_.inputs[position], worker.extractors, readings_[position].contents);
   FileContents contents = readings_[position].contents;
   bool is_known = false;
-  // A former id may be another file's present one, as that of a cut-out is the whole photograph's.
+  std::set<Key> strangers;
   std::erase_if(*contents.former_ids, [&](const FormerId& former) {
     if (has_page(file, former.id)) {
       return false;
@@ -221,8 +222,19 @@ bool Scout::read_former_ids(BatchWorker& worker, size_t position) {
     survey_.note_picture(former.id);
     const std::vector<Entry> entries = survey_.of(former.id);
     is_known |= !entries.empty();
-    return !entries.empty() && std::ranges::none_of(entries, may_have_former_id);
+    bool is_only_of_others = !entries.empty();
+    for (const Entry& entry : entries) {
+      if (may_be_former_listing(entry, selection_.inputs[position], tag_of(file.name))) {
+        is_only_of_others = false;
+      } else {
+        strangers.insert(entry.key);
+      }
+    }
+    return is_only_of_others;
   });
+  for (Page& page : file.pages) {
+    page.strangers = strangers;
+  }
   assign_former_ids(contents, file);
   return is_known;
 }

@@ -79,7 +79,7 @@ Entries Situation::entries_of(const Page& page) const {
   for (const ImageId former : page.former_ids) {
     std::ranges::copy(holdings.of(former), std::back_inserter(entries));
   }
-  return entries;
+  return those(entries, [&](const Entry& entry) { return !page.strangers.contains(entry.key); });
 }
 
 Entries Situation::earlier_images(const File& file) const {
