@@ -191,6 +191,19 @@ def test_a_refused_invite_does_not_replace_the_one_by_which_a_member_joined(stew
         assert process.poll() is None
 
 
+def test_an_invite_that_a_later_one_has_replaced_needs_no_sponsor(stewarded, volunteers):
+    with stewarded(4) as network:
+        old, new = (peer.ask("invite", "--role", "publish")["invite"] for peer in network.peers[:2])
+        for invite in (old, new, old):
+            member, process = volunteers("member", invite)
+            wait_for(lambda m=member, p=process: is_ready(m) or p.poll() is not None, "the start")
+            assert process.poll() is None
+            process.terminate()
+            process.wait()
+            if invite == new:
+                network.peers[0].ask("leave")
+
+
 def test_a_guest_leaves(stewarded, volunteers):
     with stewarded(3) as network:
         guest, process = volunteers("guest", network.peers[0].ask("invite", "--role", "publish")["invite"])

@@ -2,12 +2,18 @@
 
 #include "app/peer/run_to_end.h"
 #include "members/sponsor.h"
+#include "search/hex.h"
 
 namespace mosaic::app {
 
-bool obtain_card(real::Process& process, Membership& membership, const std::filesystem::path& data) {
+bool obtain_card(real::Process& process, Membership& membership, const std::filesystem::path& data, bool is_rejoining) {
   const Invite& invite = membership.invite;
   if (!invite.ticket || (membership.admission && membership.admission->card.invite() == invite.ticket->invite)) {
+    return true;
+  }
+  // A configuration file goes on giving the invite that a later one has replaced.
+  if (!is_rejoining && membership.former_invites.contains(search::to_hex(bytes_of(invite.ticket->invite)))) {
+    membership.invite = membership.earlier_invite.value_or(invite);
     return true;
   }
   // A key that was lost in a crash would cost a use. The invite by which it joined stays until the new one has worked.
@@ -17,6 +23,9 @@ bool obtain_card(real::Process& process, Membership& membership, const std::file
   const auto admission = run_to_end(
       process, members::redeem(&process.runtime(), *invite.ticket, membership.member_seed, invite.contacts.front()));
   if (admission && *admission) {
+    if (membership.admission) {
+      membership.former_invites.insert(search::to_hex(bytes_of(membership.admission->card.invite())));
+    }
     membership.admission = **admission;
     membership.save(data);
   } else if (admission && admission->failure().kind == search::Failure::Kind::forbidden) {

@@ -13,6 +13,6 @@ class ShutOut : public std::runtime_error {
 
 // Exchanges an invite that runs out for a card, unless the folder has that one, and saves the membership. False if the
 // process was stopped first. Throws ShutOut if it is refused, and std::runtime_error if nobody answers.
-bool obtain_card(real::Process& process, Membership& membership, const std::filesystem::path& data);
+bool obtain_card(real::Process& process, Membership& membership, const std::filesystem::path& data, bool is_rejoining);
 
 }  // namespace mosaic::app

@@ -71,6 +71,7 @@ Membership from_json(const nlohmann::json& saved) {
     membership.member_seed = search::from_hex<members::Seed>(saved.at("member_key").get<std::string>()).value();
   }
   membership.admission = search::from_hex<members::Admission>(saved.value("admission", ""));
+  membership.former_invites = saved.value("former_invites", std::set<std::string>());
   membership.first_order = from_base64(saved.value("first_order", "")).value();
   return membership;
 }
@@ -152,6 +153,9 @@ void Membership::save(const std::filesystem::path& data) const {
   saved["member_key"] = search::to_hex(bytes_of(member_seed));
   if (admission) {
     saved["admission"] = search::to_hex(bytes_of(*admission));
+  }
+  if (!former_invites.empty()) {
+    saved["former_invites"] = former_invites;
   }
   if (!first_order.empty()) {
     saved["first_order"] = to_base64(first_order);

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -68,6 +69,8 @@ struct Membership {
   members::Seed member_seed = new_member_seed();
   // If it came by an invite that runs out.
   std::optional<members::Admission> admission;
+  // The ids of those whose cards it had before, in hexadecimal.
+  std::set<std::string> former_invites{};
   // The founder's, which names the first steward.
   std::string first_order;
   // The one by which it joined, if this start has given another. It is not saved.

@@ -321,7 +321,7 @@ std::optional<NextRun> run_once(PeerSettings settings, bool stands_by, Router& r
   search::NodeOptions& options = settings.node;
   options.publisher_seed =
       choose_publisher_key(settings.publisher_key_file, settings.new_publisher, membership, runtime.log);
-  if (!obtain_card(process, membership, settings.data) || must_end) {
+  if (!obtain_card(process, membership, settings.data, settings.rejoin) || must_end) {
     return std::nullopt;
   }
   members::Credentials credentials = membership.credentials(options.dht.client_only);
