@@ -264,11 +264,15 @@ Json remove_from_shared_ids(PeerClient& peer, const InputFile& file, const sync:
       continue;
     }
     possible.ids.erase(id);
+    Json of_image = nothing_removed();
     for (const sync::Entry& entry : entries) {
       if (entry.live && !is_of_other_file(entry)) {
-        add_to(counts, remove_all(peer, {{id, {entry.live->name}}}, entry.live->name));
+        // Each answer counts all that remain.
+        of_image["other_listings"] = 0;
+        add_to(of_image, remove_all(peer, {{id, {entry.live->name}}}, entry.live->name));
       }
     }
+    add_to(counts, of_image);
   }
   return counts;
 }
