@@ -16,3 +16,5 @@ A new kind of entry needs a level. A seal says that no listing below its version
 
 **Who waits.** Hiding all records until the step ends would let one stuck range hide them for good, and two survivors could read nothing. So only two things wait: merges, and the answer that a publisher has no such listing.
 That answer takes the mark of a pending hand-in, for which coordinators of 0.5.0 wait too.
+
+**Not done.** An old copy may have the body of an image that was renamed since, and the catalogue the new name's listing. Joining them would bring the picture back, but without its thumbnail, and it would no longer show as `lost`, which is how a sync knows to send it.

@@ -25,4 +25,4 @@ A pass of the last step also takes as many ranges as make a sixteenth of the rin
 
 **Cost.** A question waits 10 ms for others.
 
-**Test.** `RecoveryOfHundredsOfRanges.EndsAtAFewSurvivors`.
+**Test.** `RecoveryOfHundredsOfRanges.EndsAtAFewSurvivors` takes under half a minute. Without joint requests and the answer of empty ranges, we stopped it after six minutes.

@@ -1,4 +1,5 @@
 // What peers have acknowledged stands, though a recovery did without them.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "dht/consensus/lineage.h"
@@ -485,6 +486,16 @@ TEST_F(StalledRejoin, MakesAllSearchesPartialButOnlyItsOwnRecordsBusy) {
   simulation.require_settling();
   EXPECT_EQ(search(), Answer::complete);
   EXPECT_EQ(get(*held), Answer::complete);
+}
+
+// An open bug: journal/bugs/complete-answers-during-a-rejoin.md
+TEST_F(StalledRejoin, KeepsSearchesPartialWhileItsPeerIsDown) {
+  simulation.run_for(10s);
+  ASSERT_EQ(search(), Answer::partial);
+  cluster.crash(*loner);
+  simulation.run_for(2min);
+  const bool is_partial = search() == Answer::partial;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_partial), "is_partial");
 }
 
 TEST_F(StalledRejoin, OwesAFileUntilItCanBeRead) {
