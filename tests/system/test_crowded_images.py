@@ -158,3 +158,30 @@ def test_an_image_with_the_rest_of_a_bare_query_leaves_four_copies_their_verdict
     require(ids == copies(), "they are no copies even when alone")
     peers[0].save(np.concatenate([query[200:], descriptors(3, 200)]))
     assert ids <= copies()
+
+
+def save_sharers(peer, part, count, seed):
+    each(peer.save, [np.concatenate([part, descriptors(seed + n, 300 - len(part))]) for n in range(count)])
+
+
+@open_bug("overlays-depend-on-what-was-read")
+def test_three_images_with_another_part_hide_no_best_copy(site):
+    peers = site.found(4)
+    for seed in range(6, 26):
+        query = descriptors(seed, 300)
+        best = peers[0].save(blurred(query[200:230], 5, 1))
+        save_sharers(peers[0], query[:42], 3, 10000 * seed)
+        save_sharers(peers[0], query[200:230], 150, 10000 * seed + 1000)
+        assert complete(partial(peers[1].search, query, deadline_ms=30000))["results"][0]["id"] == best
+
+
+@open_bug("overlays-depend-on-what-was-read")
+def test_one_result_is_a_copy_if_a_longer_answer_has_any(site):
+    peers = site.found(4)
+    for seed in range(10, 40):
+        query = descriptors(seed, 300)
+        peers[0].save(blurred(query[200:212], 4, 1))
+        save_sharers(peers[0], query[:20], 12, 10000 * seed)
+        save_sharers(peers[0], query[200:212], 100, 10000 * seed + 1000)
+        many, one = (complete(partial(peers[1].search, query, k=k, min_score=0.5, deadline_ms=30000)) for k in (200, 1))
+        assert one["results"] or not many["results"]
