@@ -31,7 +31,7 @@ FloorEvidence Census::evidence() const {
 }
 
 bool Census::misses_a_machine(const Config& config) const {
-  if (config.steady_peers.size() >= kMostSteadyPeers) {
+  if (std::ranges::count(config.steady_peers, kFurtherMachines) > 0) {
     return false;
   }
   const PeerTable& peers = context_.directory.peers();
@@ -50,8 +50,9 @@ bool Census::misses_a_machine(const Config& config) const {
 }
 
 Task<> Census::call_steady_machines() {
-  const std::vector<wire::Offer> offers =
-      co_await loads_.ask(context_.directory.peers().sample_steady_machines(kMostSteadyPeers));
+  const PeerTable& peers = context_.directory.peers();
+  const size_t wanted = peers.steady_machine_count() < kMostSteadyPeers ? kMostSteadyPeers : kVoters;
+  const std::vector<wire::Offer> offers = co_await loads_.ask(peers.sample_steady_machines(wanted));
   answered_.clear();
   for (const wire::Offer& offer : offers) {
     answered_.push_back(from_wire(offer.peer()));

@@ -60,6 +60,12 @@ std::vector<Config> form_teams(const std::vector<PeerInfo>& roster) {
 Deal::Deal(std::vector<PeerInfo> roster) : peer_count_(roster.size()) {
   std::ranges::sort(roster, {}, &PeerInfo::id);
   teams_ = form_teams(roster);
+  // A team lists only its voters' machines, and each range would need an epoch to add the others.
+  if (const SteadyPeers all = SteadyPeers::of_founders(roster); all.ids.size() >= kVoters) {
+    for (Config& team : teams_) {
+      team.steady_peers = all.ids;
+    }
+  }
 }
 
 std::vector<Config> Deal::ranges_of(size_t team) const {

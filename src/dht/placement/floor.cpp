@@ -64,6 +64,12 @@ bool earn_a_floor(const std::vector<PeerInfo>& together) {
   return one_for_each_steady_machine(together).size() >= kMachinesToSpareOne;
 }
 
+SteadyPeers SteadyPeers::of_founders(const std::vector<PeerInfo>& roster) {
+  std::vector<PeerInfo> listed = one_for_each_steady_machine(roster);
+  listed.resize(std::min(listed.size(), kMostSteadyPeers));
+  return FloorEvidence().updated({}, listed);
+}
+
 void FloorEvidence::hear(const wire::SurveyReply& reply) {
   allows_one_machine_ |= reply.allows_one_machine();
   may_have_forgotten_ |= std::cmp_greater_equal(reply.remembered_size(), kMaxRemembered);
@@ -122,17 +128,20 @@ SteadyPeers FloorEvidence::updated(SteadyPeers known, const std::vector<PeerInfo
     const PeerRow* row = row_of(id);
     return run != present.end() ? run->is_part_time : row != nullptr && row->alive() && row->is_part_time();
   };
-  // A full list stands for any number of machines beyond it, of which none could take its part back. So it stays.
-  const auto is_full = [&] { return known.ids.size() >= kMostSteadyPeers; };
-  if (!is_full()) {
-    add_machines(census_, known);
+  if (std::ranges::count(known.ids, kFurtherMachines) > 0) {
+    return known;
   }
-  if (!is_full()) {
-    std::erase_if(known.ids, says_part_time);
-    add_machines(present, known);
+  add_machines(census_, known);
+  std::erase_if(known.ids, says_part_time);
+  add_machines(present, known);
+  if (const size_t running = peers_ == nullptr ? 0 : peers_->steady_machine_count();
+      known.ids.size() >= kVoters && std::max(known.ids.size(), running) >= kMostSteadyPeers) {
+    known.ids.resize(kVoters);
+    known.ids.back() = kFurtherMachines;
   }
-  // No census keeps a full list's pairs up to date, so all of its machines are taken to have met.
-  std::erase_if(known.never_together, [&](const auto& pair) { return is_full() || count_among(known.ids, pair) < 2; });
+  // A long list would have too many pairs, so all of its machines are taken to have met.
+  std::erase_if(known.never_together,
+                [&](const auto& pair) { return known.ids.size() >= kVoters || count_among(known.ids, pair) < 2; });
   std::ranges::sort(known.never_together);
   return three_have_met(known) ? known : SteadyPeers();
 }

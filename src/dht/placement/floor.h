@@ -8,7 +8,10 @@
 
 namespace mosaic::dht {
 
-inline constexpr size_t kMostSteadyPeers = kVoters;
+inline constexpr size_t kMostSteadyPeers = 16;
+// Among a range's steady peers, it says that there have been too many machines to list. Those could not take their
+// part back, so the list then stays as it is.
+inline constexpr PeerId kFurtherMachines{UINT64_MAX};
 
 // Whether these runs, which have answered together, are on three machines that stay up.
 bool earn_a_floor(const std::vector<PeerInfo>& together);
@@ -19,6 +22,7 @@ struct SteadyPeers {
   std::vector<std::pair<PeerId, PeerId>> never_together;
 
   static SteadyPeers of(const Config& config) { return {config.steady_peers, config.never_together}; }
+  static SteadyPeers of_founders(const std::vector<PeerInfo>& roster);
   bool operator==(const SteadyPeers&) const = default;
 };
 

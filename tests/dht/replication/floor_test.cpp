@@ -248,6 +248,22 @@ TEST(SettingTheFloor, AThirdServerCountsThoughLaptopsHaveFilledTheList) {
   EXPECT_EQ(writes_saved(network), kRanges);
 }
 
+TEST(SettingTheFloor, LaptopsTakeItBackUnlessTheyWereTooManyToList) {
+  for (const size_t count : {kMostSteadyPeers - 1, kMostSteadyPeers + 2}) {
+    std::vector<PeerInfo> runs;
+    for (uint32_t number = 1; number <= count; ++number) {
+      runs.push_back({.id = PeerId{number}, .machine = number});
+    }
+    const SteadyPeers founders = SteadyPeers::of_founders(runs);
+    // The last three of the larger network are servers that are down.
+    runs.resize(kMostSteadyPeers - 1);
+    for (PeerInfo& laptop : runs) {
+      laptop.is_part_time = true;
+    }
+    EXPECT_EQ(FloorEvidence().updated(founders, runs).ids.empty(), count < kMostSteadyPeers);
+  }
+}
+
 TEST_F(Floor, AMachineThatTurnsOutToBePartTimeTakesBackWhatItSet) {
   bool has_slept = false;
   b.options.is_part_time = [&] { return has_slept; };
