@@ -9,7 +9,9 @@
 **Rejected on paper.** Refusing a tombstone whose counts are outdated. Other publishers' writes could then hold up a distant removal for ever.
 
 **What remains.** Each listing is counted once, but the counts need not fit one order. A replacement that gives way counts nothing, and nobody counts a listing that was ended before it arrived.
-If the first holder is replaced with the receipt, a remover that finds its own tombstone goes by its read. That counted a listing twice in 1 of 3,060 simulated bursts with that fault. Storing the receipt would need the first holder to alter a write.
+If the epoch ends under a try, the remover goes by its read. That counted a listing twice in 2 of 1,560 simulated bursts with that fault. Storing the receipt would need the first holder to alter a write.
+
+**Tried and undone.** After such a try, the remover looked whether its tombstone had been stored. The promise check's rolling upgrades then saw 7 lone removals count nothing. By reading, the first holder alone had the tombstone, and the read went to another.
 
 **Cost.** The first holder reads the record once more for each tombstone.
 

@@ -262,7 +262,8 @@ Task<Outcome<dht::Batch>> Remover::save_tombstone(Target target, Stamp latest, R
       co_return tombstone;
     }
     if (result.status == Status::epoch_over) {
-      may_be_stored = may_be_stored || co_await may_have_stored(target, (*tombstone.begin()).version, limit.deadline);
+      // No read can tell, since the first holder alone may have it.
+      may_be_stored = true;
       continue;
     }
     Objection objection = Objection::parse(result.refusals.empty() ? "" : result.refusals.front().reason);
@@ -297,16 +298,6 @@ Task<Outcome<dht::Batch>> Remover::save_tombstone(Target target, Stamp latest, R
         co_return not_saved("the removal");
     }
   }
-}
-
-Task<bool> Remover::may_have_stored(Target target, dht::Version tombstone, Time deadline) {
-  const std::optional<Record> record =
-      co_await records_.read(RecordQuery::of_own(target.id, key_.id(), target.name), deadline);
-  if (!record) {
-    co_return true;
-  }
-  const std::optional<Rank> ending = target.name ? rank_of_ending(record->own, *target.name) : record->own.removed_at;
-  co_return ending && ending->version == tombstone;
 }
 
 Task<bool> Remover::back_out(ImageId id, OwnListing replacement, WriteLimit limit) {

@@ -63,8 +63,6 @@ class Remover {
   // Returns its one entry. Afterwards, `reading` has every name that it has ended, and `counts` are corrected.
   Task<Outcome<dht::Batch>> save_tombstone(Target target, Stamp latest, Reading* reading, Removal* counts,
                                            WriteLimit limit);
-  // Whether a try whose epoch has ended may be what ended the listings.
-  Task<bool> may_have_stored(Target target, dht::Version tombstone, Time deadline);
   // Afterwards, each listing that this unfinished replacement was to end has ended, or is safe from it for good.
   Task<bool> back_out(ImageId id, OwnListing replacement, WriteLimit limit);
   // The same for one of the tombstones that it carries.

@@ -1,6 +1,8 @@
 // Bursts of up to five writes of every kind race on three images and two names. Some order must explain each burst.
 #include <fmt/format.h>
 
+#include <cstdlib>
+
 #include "tests/search/records/record_network.h"
 #include "tests/search/records/serial_writes.h"
 
@@ -282,9 +284,13 @@ TEST_P(Bursts, EndAsSomeOrderWouldWhileAFirstHolderIsDeposed) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, Bursts, testing::Range<uint64_t>(1, 5));
-// For a search by hand, with --gtest_also_run_disabled_tests.
-INSTANTIATE_TEST_SUITE_P(DISABLED_ManySeeds, Bursts, testing::Range<uint64_t>(5, 205));
+// BURST_SEEDS asks for more, in a search by hand.
+uint64_t seed_count() {
+  const char* wanted = std::getenv("BURST_SEEDS");  // NOLINT(concurrency-mt-unsafe)
+  return wanted != nullptr ? std::stoull(wanted) : 4;
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Bursts, testing::Range<uint64_t>(1, 1 + seed_count()));
 
 }  // namespace
 }  // namespace mosaic::search
