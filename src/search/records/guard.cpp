@@ -4,6 +4,7 @@
 #include <map>
 
 #include "search/records/catalogue_entry.h"
+#include "search/records/lost_names.h"
 #include "search/records/outlived_removal.h"
 #include "search/records/records.pb.h"
 #include "search/records/statement.h"
@@ -86,6 +87,9 @@ std::optional<Objection> object_to_revival(const Arrival& arrival) {
   }
   const auto ended = std::ranges::find(record.listings, arrival.slot, &StoredListing::slot);
   std::optional<Rank> removed_at = rank_of_removal(arrival.store, record.id, arrival.slot.publisher);
+  if (lost_listing_follows_removal(arrival.store, record.id, arrival.slot.publisher, arrival.slot.name)) {
+    removed_at.reset();
+  }
   if (ended != record.listings.end()) {
     // A rival replacement ends this very publish's intent, which is no removal that it could undo.
     const bool is_since_intent =

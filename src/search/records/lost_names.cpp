@@ -46,6 +46,18 @@ std::vector<layout::Tag> lost_names(storage::DiskStore& store, ImageId id, layou
   return names;
 }
 
+bool lost_listing_follows_removal(storage::DiskStore& store, ImageId id, layout::Tag publisher,
+                                  std::optional<layout::Tag> name) {
+  const std::optional<dht::Version> removal = store.version_of(id.key, layout::tombstone_name(id, publisher));
+  return removal && std::ranges::any_of(lost_names(store, id, publisher), [&](layout::Tag lost) {
+           const std::optional<dht::Version> sealed =
+               store.version_of(id.key, layout::Seal{id, {publisher, lost}}.name());
+           // A replacement's seal has an odd version, and stands for no listing.
+           return name.value_or(lost) == lost && sealed && sealed > removal &&
+                  !counts_as_replaced({.version = *sealed});
+         });
+}
+
 std::optional<std::string> receipt_for_probe(storage::DiskStore& store, const dht::Entry& probe) {
   static const layout::Tag kUnnamed = layout::tag_of("");
   const std::optional<layout::ParsedName> name = layout::parse_name(probe);

@@ -27,6 +27,10 @@ struct Reminder {
 // The publisher's names that are sealed above all that the record has of them. Its catalogue may list those.
 std::vector<layout::Tag> lost_names(storage::DiskStore& store, ImageId id, layout::Tag publisher);
 
+// Whether a lost listing was published after the publisher's removal of all names: of this name, or without one of any.
+bool lost_listing_follows_removal(storage::DiskStore& store, ImageId id, layout::Tag publisher,
+                                  std::optional<layout::Tag> name);
+
 // A probe for a lost listing without a name gets a receipt. Its writer sends no intent, so nothing else would tell it
 // to look in the catalogue.
 std::optional<std::string> receipt_for_probe(storage::DiskStore& store, const dht::Entry& probe);

@@ -94,7 +94,9 @@ OwnListing abridged(OwnListing listing, bool was_asked_for) {
 void describe_own(storage::DiskStore& store, const StoredRecord& record, const Shown& shown,
                   const wire::RecordQuestion& question, wire::OwnState& state) {
   const layout::Tag publisher{question.publisher()};
-  if (const std::optional<Rank> removed_at = rank_of_removal(store, record.id, publisher)) {
+  const auto asked = question.has_name() ? std::optional(layout::Tag{question.name()}) : std::nullopt;
+  if (const std::optional<Rank> removed_at = rank_of_removal(store, record.id, publisher);
+      removed_at && !lost_listing_follows_removal(store, record.id, publisher, asked)) {
     *state.mutable_removed_at() = encode_rank(*removed_at);
   }
   if (!question.has_name()) {

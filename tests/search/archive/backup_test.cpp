@@ -497,6 +497,22 @@ TEST_F(LostRecord, ARemovalByIdEndsItsCatalogueEntry) {
   EXPECT_EQ(network.catalogue(), Texts());
 }
 
+TEST_F(LostRecord, CountsAsRemovedOnlyIfTheRemovalWasLaterThanItsListing) {
+  const ImageId id = id_of(picture(number));
+  std::string later = "b";
+  while (network.holders(layout::catalogue_key(id, layout::Slot::of(network.node(kOurs).publisher().id(), later))) ==
+         doomed) {
+    later += "b";
+  }
+  network.end(number);
+  network.add(number, {.name = later});
+  lose();
+  EXPECT_FALSE(network.world.run(network.node(kOurs).publisher().read_own(id, {}, network.soon()))->own.removed);
+  EXPECT_FALSE(network.publish(kOurs, picture(number), {.name = name, .unless_removed = true}));
+  EXPECT_FALSE(network.publish(kOurs, picture(number), {.name = "third", .unless_removed = true}));
+  EXPECT_TRUE(network.publish(kOurs, picture(number), {.name = later, .unless_removed = true}));
+}
+
 TEST_F(LostRecord, CanBePublishedCarefullyIfItWasNotRemoved) {
   lose();
   network.add(number, {.name = name, .unless_removed = true});
