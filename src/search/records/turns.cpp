@@ -36,12 +36,22 @@ Task<Outcome<dht::Version>> Turns::take(PublishJob* job) {
     if (!namesakes) {
       co_return namesakes.failure();
     }
-    if (namesakes->claim <= *claim) {
+    const auto is_latest_claim = [&] { return namesakes->claim <= *claim; };
+    if (is_latest_claim()) {
       job->first_claim = job->first_claim.value_or(*first_claim);
       job->claim = *claim;
-      if (!co_await read_legacy(job, std::move(*namesakes))) {
+      if (!co_await read_legacy(job, *namesakes)) {
         co_return unread();
       }
+      // It has read a listing that is newer than the intents. If that is a later claimant's, each would end the other.
+      if (job->replaced.versions != job->without_spared(*namesakes).versions) {
+        namesakes = co_await names_.find(job->edit.name, deadline);
+        if (!namesakes) {
+          co_return namesakes.failure();
+        }
+      }
+    }
+    if (is_latest_claim()) {
       job->turn = job->can_stand_in()
                       ? Turn{*claim, job->edit.left_out(), !job->record.thumbnail.empty(), job->brought_detail}
                       : Turn();

@@ -233,5 +233,44 @@ TEST_F(StaleHolder, UndoesNoAcknowledgedReplacementWithAnEditThatOnlyItHas) {
   EXPECT_EQ(record.listings[0].label.name, "copy");
 }
 
+// It stalls at each of its steps in turn. Meanwhile a rival lists the same image, and another half replaces that.
+TEST(StalledReplacement, DoesNotEndTheRivalThatEndsIt) {
+  RecordNetwork network(1, 6);
+  simulated::World& world = network.world;
+  for (uint32_t step = 1; step <= 60; ++step) {
+    const ListingEdit edit{.name = std::to_string(step)};
+    const vision::Features one = made_up_image(2 * step);
+    const vision::Features other = made_up_image((2 * step) + 1);
+    const auto is_live = [&](const vision::Features& scan) {
+      return network.stored_at(network.holders_of(id_of(scan)).front(), id_of(scan)).has_live_listing();
+    };
+    const auto replace = [&](size_t peer, const vision::Features& scan) {
+      return network.node(peer).publisher().replace(scan, edit, network.in(10s, peer));
+    };
+    size_t elsewhere = 0;
+    while (elsewhere == kOurs || elsewhere == RecordNetwork::kTheirs ||
+           std::ranges::count(network.holders_of(id_of(other)), elsewhere) > 0) {
+      ++elsewhere;
+    }
+    ASSERT_TRUE(world.run(replace(elsewhere, other)));
+    std::optional<Outcome<Published>> stalled;
+    std::optional<Outcome<Published>> rival;
+    TaskScope scope;
+    scope.spawn(RecordNetwork::keep_result(replace(kOurs, one), &stalled));
+    world.run_for(step * 100us);
+    world.host(kOurs).clock().pause();
+    ASSERT_TRUE(world.run(replace(elsewhere, one)));
+    scope.spawn(RecordNetwork::keep_result(replace(elsewhere, other), &rival));
+    ASSERT_TRUE(world.run_until([&] { return is_live(other); }));
+    world.host(elsewhere).clock().pause();
+    world.host(kOurs).clock().resume();
+    world.run_for(50ms);
+    world.host(elsewhere).clock().resume();
+    ASSERT_TRUE(world.run_until([&] { return stalled && rival; }));
+    world.run_for(1s);
+    ASSERT_NE(is_live(one), is_live(other)) << step;
+  }
+}
+
 }  // namespace
 }  // namespace mosaic::search
