@@ -404,7 +404,7 @@ On a crowded machine they had taken a pause of 2 to 4 s for full stores. Their a
 
 ## With level 2 and features version 5
 
-A second reader, a model, judged the first two. The other rows are their authors' accounts.
+The testers of each fix, all models, read its changes to older tests. They found only the first row weaker, and the third until its bound was put back. The three of `PagesOfADocument` no longer cover what 0.5.0 deleted.
 
 | test | change | why, or verdict |
 | --- | --- | --- |

@@ -22,3 +22,25 @@ So new finds on the same code fell from over a hundred to 21, though there were 
 Half of the finds on the fixes were new bugs. Each such fix had passed its own test, its find's script, and the older tests of its code.
 
 One tester rolled a real 0.5.0 to the new code and back under 19,091 checked requests, with no loss or wrong read. In 1,105 racing bursts with peers of both, 2 texts and 2 thumbnails fitted no order, and were not traced.
+
+## Level 2
+
+Three more testers had the code with all of those fixes, `2ddb282f`, for 25 to 50 minutes each. They found 18 bugs.
+
+| on `2ddb282f` | losses | wrong answers | holes | hangs, health and others |
+| --- | --- | --- | --- | --- |
+| the core, with a record of about 170,000 requests on 100 peers | 0 | 1 | 0 | 1 |
+| clients and connectors | 3 | 0 | 0 | 6 |
+| the operator's tools | 2 | 2 | 0 | 3 |
+
+| on the next fixes, to | finds | of those, caused by a fix |
+| --- | --- | --- |
+| writes, the sync and downloads | 7 | 4 |
+| merges, backups and the level | 1 | 1 |
+| picture readers and searches | 8 | 6 |
+| rebuilt records | 1 | 1 |
+
+The tests found three more that fixes had caused: removals that counted 0 across a change of epoch, [a floor that stayed](bugs/laptops-fill-the-floors-list.md), and [replacements that ended each other](bugs/stalled-replacement-ends-its-rival.md).
+The last had been in `2ddb282f` already, and had passed about 19,000 bursts on real peers. It needs a stall at one step.
+
+A real 0.5.0 was rolled to the new code, back and forward again, and level 2 was opened, with 1,179 writes and no loss. The commands and the Python client of 0.5.0 still worked.
