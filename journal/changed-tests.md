@@ -428,3 +428,5 @@ These are no longer expected to fail, and assert the same or more:
 - `Expulsions.TwoAtOnceLeaveThreeHolders`, `Tickets.StayUsedUpAtASponsorOnAnOldDisk`, `Orders.AnExpulsionEndsAnInviteAt…` and `test_a_row_of_a_manifest_cannot_point_to_a_private_host`.
 - Those of a mistaken URL, a withdrawal by another client, racing removals, the careful loser, the intent of a 413, a removal by name beside two images, and racers whose images another publisher lists.
 - `Viewer.Jpeg2000OfOneBitKeepsItsTones` and four system tests of pictures.
+
+The judge of the new `Bursts` tests excuses more than its two open bugs, as a second reader found. A burst with two replacements that spare each other escapes the check of order, and counts get a spare for each replacement.

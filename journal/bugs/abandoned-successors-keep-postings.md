@@ -26,3 +26,5 @@ A list that is all dead goes at its first check. A lone stray among a full-size 
 | Save a live image's posting again at a higher version, then erase the stray below that | A later repair sends the body's old version. If the same plan then runs again, the tombstone kills it. Room is not worth that |
 
 **What remains.** The copies stay while their images live. `AbandonedSuccessors.WouldGiveBackTheirRoom` keeps that as its expected failure, and requires that they go with the images.
+
+**A like case, not traced to its end.** Wide seed 11 once left five postings at four holders after a `recover`, under a word to which their filings did not lead. All five also lay in their right place, and no answer was wrong. Later changes redrew that run.
