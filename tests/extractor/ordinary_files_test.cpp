@@ -157,8 +157,9 @@ TEST_F(OrdinaryFiles, APhotoshopDocumentIsReadByItsMergedPicture) {
 
 TEST_F(OrdinaryFiles, APhotoshopThumbnailLacksWhatWasErased) {
   const VImage alpha = VImage::xyz(painting_.width(), painting_.height())[0] < painting_.width() / 2.0;
-  for (Psd psd : {Psd{}, Psd{.version = 2}, Psd{.bits = 16}, Psd{.version = 2, .bits = 16}}) {
+  for (const Psd& form : {Psd{}, Psd{.version = 2}, Psd{.bits = 16}, Psd{.version = 2, .bits = 16}}) {
     const auto features_of = [&](bool has_alpha, vision::Reading reading = {}) {
+      Psd psd = form;
       psd.has_alpha = has_alpha;
       return features_in(app::Extractor().extract(psd.file_of(painting_.bandjoin(alpha)), reading));
     };
