@@ -44,3 +44,7 @@ Our first guess was that the capped peers themselves were counted. Nobody had re
 `AdmissionTest.ASlightQueueThatPassesRefusesNothing`, `AdmissionTest.ASurgeIsHeldBackForAWhileAfterAnOverload` and `Directory.DeathsThatAreDeniedAtOnceMakeNoMassOutage`. The rows are unchanged.
 
 Each reading of a peer's clock costs a simulated microsecond, so a trace that prints the congestion draws the run anew. Ours made the first failure vanish.
+
+## Later
+
+At ffe5ac53, `overload_3 --peers 12 --seconds 8` passed seeds 1 to 12, and service was back within 1.7 s. The seeds now draw other runs, so that does not explain seed 3's failure.
