@@ -430,3 +430,30 @@ These are no longer expected to fail, and assert the same or more:
 - `Viewer.Jpeg2000OfOneBitKeepsItsTones` and four system tests of pictures.
 
 The judge of the new `Bursts` tests excuses more than its two open bugs, as a second reader found. A burst with two replacements that spare each other escapes the check of order, and counts get a spare for each replacement.
+
+## A second reading, from 0.5.0 to ffe5ac53
+
+A model that wrote none of these changes read their diffs. In the system tests and `test_remote_pictures.py` it read only the hunks that lost or changed a line. It ran no test.
+
+| file | change | verdict |
+| --- | --- | --- |
+| `docs/guarantees.md`, quorums | A restarted voter counts in a majority of four or six only at its old address or after a clean stop | **Weaker** on availability. `voting.pml` now models the copied folders that the rule guards against |
+| the same, removals and clocks | A removal stands without waiting for three holders. Promises 2 and 3 hold whichever clocks stand still | Stronger. But the row on clocks no longer says that labels must be true, or what `--always-confirm` guarantees |
+| `proving.pml` | A proof needs clocks of both regions, and the asker may be anywhere | The modelled rule changed, and no assertion did |
+| `voting.pml` | Copied folders, off by default | as strict, with more cases |
+| `steward_faults.py` | Three new faults | The old faults are unchanged, though the menu is longer. `expel_beside_a_hand_in` **still waits past** the window of the loss |
+| `fork.cpp`, `widening.h`, `lease_rules_test.cpp` | A helper moved, a widening came last in the list, and a delay defaults to none | as strict |
+| `frozen_machines_test.cpp` | It times one lookup and its proof, with the old limits | **Looser.** It no longer bounds a whole search, or requires a complete answer with results |
+| `search_test.cpp`, `SearchingFromAfar` | 4.5 round trips, not 2.5 | **Looser**, by the cost of confirming |
+| the same, `FullDoor` | 12 peers, longer pauses, and a lower bound on the wait | stricter |
+| `test_lone_machines.py` | One more restart must end the option | stricter |
+| `test_placement.py` | One small machine is `--part-time`, where all had `--allow-one-machine` | The same assertions on **another workload**. This test no longer covers the option |
+| `test_disks.py`, `test_full_disks.py` | The set-up fills again | The same assertions. In the first, a discarded try can save another thumbnail |
+| `test_unfinished_replacements.py` | The set-up tries 20 names, and audits each replacement that finishes | as strict |
+| `test_racing_removals.py`, `test_racing_replacements.py` | Three marks are gone | stricter |
+| `test_crowded_images.py` | A helper moved, with the same noise and seeds | As strict. Three new cases pass whether or not their bug shows |
+| `test_backups.py`, `test_membership.py`, `test_picture_files.py`, `test_tiff_and_raw_files.py` | Imports, a moved helper, more cases | as strict, or stricter |
+| `test_remote_pictures.py` | An empty collection has an empty list of manifests | As strict. The old form required a bug |
+
+Four tests still skip when their fault misses: one each in `test_forks.py` and `test_lone_machines.py`, and two in `test_unfinished_replacements.py`.
+By reading, `test_the_old_image_stays_though_the_finisher_was_away` also skips if every old image is gone after the back-out, so **a loss can pass for a missed fault**.
