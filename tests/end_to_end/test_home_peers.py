@@ -205,9 +205,13 @@ def test_the_service_unit_is_valid_and_its_command_works_without_privileges(inte
         os.chown(root / "state/mosaic", NOBODY, NOBODY)
         unit = configparser.ConfigParser(interpolation=None)
         unit.read_string(text)
-        command = unit["Service"]["ExecStart"].replace("%d", str(root)).replace("%S", f"{root}/state").split()
+        line = unit["Service"]["ExecStart"].replace("%d", str(root)).replace("%S", f"{root}/state")
         as_nobody = ["setpriv", f"--reuid={NOBODY}", f"--regid={NOBODY}", "--clear-groups", "--no-new-privs"]
-        peer = server.start(*as_nobody, "env", "-i", *command)
+
+        def start(once=""):
+            return server.start(*as_nobody, "env", "-i", *line.replace("$MOSAIC_ONCE", once).split())
+
+        peer = start()
         server.wait_until_ready()
 
         server.token = (root / "state/mosaic/token").read_text().strip()
@@ -216,3 +220,7 @@ def test_the_service_unit_is_valid_and_its_command_works_without_privileges(inte
         assert server.ask("search", wallpapers()[0])["results"][0]["match"] == "identical"
         server.ask("leave")
         assert peer.wait() == 0, "or systemd would start it again"
+
+        assert start().wait() == int(unit["Service"]["SuccessExitStatus"])
+        start(once="--rejoin")
+        server.wait_until_ready()

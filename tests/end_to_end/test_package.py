@@ -18,7 +18,10 @@ def test_the_unpacked_package_publishes_and_finds_a_picture(tmp_path, monkeypatc
     (package,) = tmp_path.glob("mosaic_*.deb")
     needs = subprocess.check_output(["dpkg-deb", "--field", package, "Depends"])
     assert b"libvips42" in needs and b"libcurl4" in needs
-    assert b"python3-numpy" in subprocess.check_output(["dpkg-deb", "--field", package, "Recommends"])
+    recommended = subprocess.check_output(["dpkg-deb", "--field", package, "Recommends"], text=True).strip().split(", ")
+    assert "python3-numpy" in recommended
+    recipe = (local_network.REPOSITORY / "packaging/Containerfile").read_text()
+    assert set(recommended) <= set(recipe.split()), "the container installs only those that it names"
     subprocess.run(["dpkg-deb", "--extract", package, tmp_path], check=True)
     assert (
         "Apache" in (tmp_path / "usr/share/doc/mosaic/copyright").read_text()
