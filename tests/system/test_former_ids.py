@@ -10,6 +10,7 @@ from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import pytest
+from PIL import Image, ImageEnhance, ImageSequence
 
 from .peers import PROGRAM, patiently, sure
 from .pictures import detailed, save
@@ -163,3 +164,51 @@ def test_an_albums_new_pages_follow_its_first_under_another_name(peer):
     peer.must("publish", "scans")
     assert listed(peer)[-4:] == [("b.tif", "Kept")] * 4
     assert {peer.get(listing["id"], "/thumbnail").status for listing in peer.catalogue()} == {404}
+
+
+def scan_album(light, pages=4):
+    scans = (detailed(page, (300, 220)).resize((2400 >> page, 1760 >> page)) for page in range(pages))
+    return save("scans/a.tif", *(ImageEnhance.Brightness(scan).enhance(light) for scan in scans))
+
+
+def sync_album(peer, *options):
+    (pages,) = (file["page_ids"] for file in peer.ask("publish", "scans", *options)["files"] if "page_ids" in file)
+    return pages
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_a_rescanned_albums_pages_keep_their_own_titles_and_thumbnails(peer, is_deleted):
+    save("scans/other.png", detailed(9))
+    album = scan_album(1)
+    for page, image in enumerate(sync_album(peer)):
+        sure(partial(peer.edit, image, name="a.tif", title=f"page {page}", thumbnail=page > 0))
+    if is_deleted:
+        album.unlink()
+        peer.must("publish", "scans", "--delete", "--force")
+    scan_album(1.05)
+    pages = sync_album(peer, "--replace")
+    titles = {listing["id"]: listing["title"] for listing in peer.catalogue()}
+    assert [titles[image] for image in pages] == [f"page {page}" for page in range(4)]
+    assert [peer.get(image, "/thumbnail").status for image in pages] == [404, 200, 200, 200]
+
+
+def test_a_page_that_a_renamed_album_gains_takes_nothing_from_its_first(peer):
+    album = scan_album(1, pages=4)
+    sure(partial(peer.edit, sync_album(peer)[0], name="a.tif", title="Cover"))
+    scan_album(1, pages=5)
+    album.rename("scans/b.tif")
+    sync_album(peer)
+    assert listed(peer) == [("b.tif", "")] * 4 + [("b.tif", "Cover")]
+
+
+def test_a_removed_cover_keeps_out_no_rescan_of_the_other_pages(peer):
+    with Image.open(scan_album(1)) as album:
+        cover = album.copy()
+    peer.must("remove", sync_album(peer)[0])
+    with Image.open(scan_album(1.05)) as album:
+        rescans = [page.copy() for page in ImageSequence.Iterator(album)]
+    save("scans/a.tif", cover, *rescans[1:])
+    earlier = {listing["id"] for listing in peer.catalogue()}
+    peer.must("publish", "scans", "--replace")
+    later = {listing["id"] for listing in peer.catalogue()}
+    assert len(later) == len(later - earlier) == 3

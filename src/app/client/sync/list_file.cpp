@@ -167,13 +167,26 @@ class FileListing {
     });
   }
 
-  // It stood for the whole file, while the pages that were passed over had no listing.
-  void follow_first_page(const Page& page, const Entries& entries, Listing& listing) {
+  // Whether it looks like an image that the file has had, and that is listed or was deleted.
+  bool continues_earlier_scan(const Page& page) {
+    const Entries own =
+        those(now_.holdings.named(name_), [&](const Entry& one) { return may_be_earlier_image(one, file_); });
+    return !like(page, joined(earlier_, deleted_last(page, own))).empty();
+  }
+
+  // It stood for the whole file, while the pages that were passed over had no listing. `origins` are the listings that
+  // the page has moved or returned from.
+  void follow_first_page(const Page& page, const Entries& entries, const Entries& origins, Listing& listing) {
+    const auto was_one_of_all_pages = [](const Entry& origin) {
+      return origin.note && origin.note->pages > 1 && origin.note->features_version >= vision::kFeaturesVersion;
+    };
     if (&page == &file_.pages.front()) {
       first_page_ = listing;
-    } else if (first_page_ && page.was_passed_over && !any(entries, &Entry::was_listed)) {
+      shares_first_texts_ = kept_.empty() && earlier_.empty() && !any(origins, was_one_of_all_pages);
+    } else if (first_page_ && page.was_passed_over && !any(entries, &Entry::was_listed) && origins.empty() &&
+               !continues_earlier_scan(page) && like(page, now_.shared_earlier_images(file_)).empty()) {
       listing.is_withdrawn |= first_page_->is_withdrawn;
-      listing.texts = kept_.empty() && earlier_.empty() ? first_page_->texts : listing.texts;
+      listing.texts = shares_first_texts_ ? first_page_->texts : listing.texts;
     }
   }
 
@@ -193,7 +206,7 @@ class FileListing {
     const bool is_settled = own.live && is_ours(own);
     const Entries deleted = own.live || !sources.empty() ? Entries() : deleted_listings_of(page, entries);
     Listing listing = listing_for(page, entries, is_settled ? moving(sources) : sources, deleted);
-    follow_first_page(page, entries, listing);
+    follow_first_page(page, entries, joined(sources, deleted), listing);
     if (!own.live) {
       require_same_document(listing, sources);
     }
@@ -282,7 +295,8 @@ class FileListing {
     }
     const bool is_all_removed =
         kept_.empty() && ((file_.former_id_of_all && now_.holdings.at({name_, *file_.former_id_of_all}).is_removed()) ||
-                          (page.was_passed_over && any(now_.entries_of(file_.pages.front()), &Entry::is_removed)));
+                          (page.was_passed_over && any(now_.entries_of(file_.pages.front()), &Entry::is_removed) &&
+                           !continues_earlier_scan(page)));
     const auto was_replaced_here = [&](const Entry& entry) {
       return has_this_name(entry) && !was_deleted(entry) && moving({&entry}).empty();
     };
@@ -305,9 +319,7 @@ class FileListing {
 
   // A rescan has two signs, its name and its look.
   bool is_rescan_of_removed(const Page& page) {
-    const Entries own =
-        those(now_.holdings.named(name_), [&](const Entry& one) { return may_be_earlier_image(one, file_); });
-    const bool continues = !like(page, joined(earlier_, deleted_last(page, own))).empty();
+    const bool continues = continues_earlier_scan(page);
     if (continues && file_.pages.size() == 1) {
       return false;
     }
@@ -558,6 +570,7 @@ class FileListing {
   // Its pages that are listed under its name already.
   Entries kept_;
   std::optional<Listing> first_page_;
+  bool shares_first_texts_ = false;
   std::vector<Write> writes_;
 };
 
