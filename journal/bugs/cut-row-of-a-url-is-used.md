@@ -15,3 +15,16 @@ Without the last two conditions, tables of URLs without endings would fail. So a
 **Test.** `test_a_row_that_a_line_break_has_cut_is_not_used`, which failed before.
 
 **A regression,** found by the tester of these fixes, a model. A query hid a picture's ending, so short rows of signed URLs from two sites passed for a cut. The ending is now read without it, and `test_short_rows_of_signed_pictures_from_two_sites_are_no_cut` failed before.
+
+**A second regression,** found by a later tester of the clients, a model. The ending can also stand in the query, as in `get?f=1.jpg`, and such short rows from two sites were now refused.
+
+**Outcome.** Each rule about the link's spelling had either missed a cut or refused a sound table. So after a URL's row, the sync now fetches the link before it writes anything.
+If that yields a picture, both rows are used. If not, both fail. That covers links to the pictures' own site too.
+We also wrote a guard for `--delete`, since a listing's name may have been cut off, and took it out when its test passed without it: an unknown URL that fails stops deletions already.
+
+The link is only suspect if the table has a full row, or the two lines differ in their sites or in having an ending. Otherwise a table of short rows would be fetched twice, and each dead URL would fail its neighbour.
+So a cut still passes if every row has one, before a link to the same site, and no URL has an ending. So does one before a link that yields a picture, or ends like one.
+`test_a_row_that_is_cut_before_a_page_with_a_pictures_ending_is_not_used` is expected to fail.
+
+It costs one more request for each suspect link, which is conditional if the server allows that. A dead one fails the row before it, until its row has all its cells.
+`test_a_row_that_is_cut_just_before_a_link_to_its_own_site_is_not_used` failed before in all four cases, and `test_a_short_row_whose_link_yields_a_picture_is_no_cut` in one of two.

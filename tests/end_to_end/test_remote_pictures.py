@@ -10,6 +10,7 @@ from urllib.parse import unquote
 
 import pytest
 from advice import YES, settle
+from system.marks import open_bug
 from test_syncs import client, peer, scan  # noqa: F401
 
 from local_network import PROGRAM
@@ -140,6 +141,51 @@ def test_short_rows_of_signed_pictures_from_two_sites_are_no_cut(peer, client, s
     Path("m.csv").write_text(f"file,title,rights\n{site.url}/1.tif?sig=1,Harbour\n{other}/2.tif?sig=2,Mill\n")
     peer.run("publish", "--manifest", "m.csv")
     assert titles(client) == ["Harbour", "Mill"]
+
+
+@pytest.mark.parametrize("ending", [".tif", ""])
+@pytest.mark.parametrize("link", ["page", "missing"])
+def test_a_row_that_is_cut_just_before_a_link_to_its_own_site_is_not_used(peer, client, site, link, ending):
+    Path("www/page").write_text("<!doctype html><title>Harbour</title>")
+    first, second = (Path(f"www/{number}.tif").rename(f"www/{number}{ending}").name for number in (1, 2))
+    for title, exit_code in (("Harbour", 0), (f"See\n{site.url}/{link}", 1)):
+        Path("m.csv").write_text(f"file,title,rights\n{site.url}/{first},{title},InC\n{site.url}/{second},Mill,CC0\n")
+        done = peer.run("publish", "--manifest", "m.csv", "--replace", "--delete", check=False)
+        assert done.returncode == exit_code
+        assert sorted((one.title, one.rights) for one in client.listings()) == [("Harbour", "InC"), ("Mill", "CC0")]
+    assert "lines 2 and 3 may be one row" in done.stderr
+
+
+@pytest.mark.parametrize("host", ["127.0.0.1", "localhost"])
+def test_a_short_row_whose_link_yields_a_picture_is_no_cut(peer, client, site, host):
+    Path("www/2.tif").rename("www/get")
+    other = site.url.replace("127.0.0.1", host)
+    Path("m.csv").write_text(f"file,title,rights\n{site.url}/1.tif,Harbour\n{other}/get?f=2.tif,Mill\n")
+    peer.run("publish", "--manifest", "m.csv")
+    assert titles(client) == ["Harbour", "Mill"]
+
+
+def test_a_cut_row_loses_no_listing_whose_name_was_cut_off(peer, client, site):
+    others = "".join(f"{site.url}/{number}.tif,Mill,M{number}\n" for number in (2, 3, 4))
+    for night, title in enumerate(["Harbour", f"See\n{site.url}/page"]):
+        Path("m.csv").write_text(f"file,title,listing name\n{site.url}/1.tif?sig={night},{title},H\n{others}")
+        peer.run("publish", "--manifest", "m.csv", "--delete", check=False)
+        assert titles(client) == ["Harbour", "Mill", "Mill", "Mill"]
+
+
+@open_bug("cut-row-of-a-url-is-used")
+def test_a_row_that_is_cut_before_a_page_with_a_pictures_ending_is_not_used(peer, client, site):
+    Path("www/File:1.tif").write_text("<!doctype html><title>Harbour</title>")
+    Path("m.csv").write_text(f"file,title,rights\n{site.url}/1.tif,See\n{site.url}/File:1.tif,InC\n")
+    peer.run("publish", "--manifest", "m.csv", check=False)
+    assert titles(client) == []
+
+
+def test_a_dead_link_fails_alone_if_all_rows_are_short_and_alike(peer, client, site):
+    Path("www/1.tif").rename("www/1")
+    Path("m.csv").write_text(f"file,title,rights\n{site.url}/1,Harbour\n{site.url}/2,Mill\n")
+    assert peer.run("publish", "--manifest", "m.csv", check=False).returncode == 1
+    assert titles(client) == ["Harbour"]
 
 
 def test_no_password_or_signature_is_published_and_no_local_file_is_fetched(peer, client, site):

@@ -160,14 +160,17 @@ void require_no_surplus_cells(std::span<const CsvRow> table) {
   }
 }
 
+bool ends_as_a_picture(const std::string& file_or_url) {
+  const fs::path file = file_or_url.substr(0, file_or_url.find_first_of("?#", file_or_url.find("://")));
+  return has_image_ending(file) || vision::is_ending_of_unread_format(lower_case(file.extension().string()));
+}
+
 // A line break in a cell without quotes leaves parts, of which only one names a file. Returns the lines of the rows
 // from which the one at `index` may have been cut, if it turns out to name none.
 std::vector<size_t> lines_it_may_belong_to(std::span<const CsvRow> table, size_t index, size_t file_position) {
   const std::vector<std::string>& cells = table[index].cells;
   const size_t width = table.front().cells.size();
-  const std::string cell = file_position < cells.size() ? cells[file_position] : "";
-  const fs::path file = cell.substr(0, cell.find_first_of("?#", cell.find("://")));
-  if (has_image_ending(file) || vision::is_ending_of_unread_format(lower_case(file.extension().string()))) {
+  if (file_position < cells.size() && ends_as_a_picture(cells[file_position])) {
     return {};
   }
   // As a spreadsheet writes a note, or an object that has no picture.
@@ -185,14 +188,15 @@ std::vector<size_t> lines_it_may_belong_to(std::span<const CsvRow> table, size_t
   return lines;
 }
 
-// Whether the line just completes the row before it, and does not begin with that row's web site.
-bool completes_row_of_another_site(std::span<const CsvRow> table, size_t index) {
+// Whether the line just completes the row before it, in a table whose rows are not simply all short and alike.
+bool seems_to_complete_a_row(std::span<const CsvRow> table, size_t index, bool has_full_rows) {
   const auto site_of = [](const CsvRow& row) {
     return row.cells.front().substr(0, row.cells.front().find('/', std::string_view("https://").size()));
   };
   const size_t width = table.front().cells.size();
   return table[index].cells.size() < width && table[index - 1].cells.size() + table[index].cells.size() == width + 1 &&
-         site_of(table[index - 1]) != site_of(table[index]);
+         (has_full_rows || ends_as_a_picture(table[index - 1].cells.front()) ||
+          site_of(table[index - 1]) != site_of(table[index]));
 }
 
 // How a manifest may spell a path. The parts that are not UTF-8 may be escaped as in a listing's name, or else come
@@ -251,6 +255,8 @@ Manifest parse_manifest(std::string_view utf8) {
     }
   }
 
+  const bool has_full_rows = std::ranges::any_of(
+      table.rows, [&](const CsvRow& row) { return row.cells.size() >= header.cells.size() && !is_header(row); });
   for (const CsvRow& row : table.rows) {
     if (row.badly_quoted || has_swallowed_a_row(table, row, positions.at(Column::file))) {
       throw std::runtime_error(fmt::format(
@@ -284,7 +290,8 @@ Manifest parse_manifest(std::string_view utf8) {
            cell(Column::file).value_or(""),
            {cell(Column::name).value_or(""), cell(Column::title), cell(Column::url), cell(Column::rights)},
            lines,
-           !lines.empty() && positions.at(Column::file) == 0 && completes_row_of_another_site(table.rows, index)});
+           !lines.empty() && positions.at(Column::file) == 0 &&
+               seems_to_complete_a_row(table.rows, index, has_full_rows)});
     }
   }
   require_no_surplus_cells(table.rows);

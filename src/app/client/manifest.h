@@ -19,7 +19,7 @@ struct ManifestRow {
   LabelChange label;
   // Unless there is such a file, a line break may have cut it off the rows in these lines.
   std::vector<size_t> may_belong_to;
-  // If `file` is a URL, it seems to be no picture's, but the rest of a text of the row before.
+  // If `file` is a URL, it may be no picture's, but the rest of a text of the row before.
   bool may_be_link_in_a_text = false;
   // The URL of the whole picture, if `file` is that of a part.
   std::string part_of{};

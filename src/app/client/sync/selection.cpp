@@ -199,8 +199,18 @@ void Selection::take_manifest(Batch& batch) {
   }
   Manifest of_files{.encoding = manifest.encoding};
   std::vector<ManifestRow> of_urls;
-  std::ranges::partition_copy(manifest.rows, std::back_inserter(of_urls), std::back_inserter(of_files.rows),
-                              [](const ManifestRow& row) { return is_url(row.file) && !row.may_be_link_in_a_text; });
+  for (size_t index = 0; index < manifest.rows.size(); ++index) {
+    const ManifestRow& row = manifest.rows[index];
+    const bool follows_url = index > 0 && is_url(manifest.rows[index - 1].file);
+    if (!is_url(row.file) || (row.may_be_link_in_a_text && !follows_url)) {
+      of_files.rows.push_back(row);
+      continue;
+    }
+    of_urls.push_back(row);
+    if (row.may_be_link_in_a_text) {
+      possible_cuts.push_back({manifest.rows[index - 1], row});
+    }
+  }
   if (options_.paths.empty() && of_urls.empty()) {
     throw std::runtime_error("give the folder that has the manifest's files too");
   }
@@ -208,6 +218,7 @@ void Selection::take_manifest(Batch& batch) {
   const std::set<size_t> unused_lines = apply_rows(of_files, batch);
   std::erase_if(of_urls, [&](const ManifestRow& row) { return unused_lines.contains(row.line); });
   has_bad_rows_ |= !add_urls(of_urls, batch);
+  std::erase_if(possible_cuts, [&](const Cut& cut) { return !takes_whole_table() && !urls_.contains(cut.row.file); });
   note_names_in(manifest);
   if (takes_whole_table()) {
     whole_folders_[collection_of_urls()] = {options_.manifest, has_bad_rows_ ? options_.manifest : "", true};

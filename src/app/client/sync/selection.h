@@ -18,6 +18,12 @@ class Selection {
     bool is_of_urls = false;
   };
 
+  // A URL's row and the next, which a line break may have cut off it.
+  struct Cut {
+    ManifestRow row;
+    ManifestRow rest;
+  };
+
   // Reports to the batch the rows that do not fit, and the files that have none. Throws std::runtime_error if nothing
   // may be published.
   Selection(const PublishOptions& options, Batch& batch);
@@ -71,6 +77,9 @@ class Selection {
   std::map<size_t, std::pair<std::string, Place>> namesakes;
   // For a part of a IIIF picture: the name of the whole, which is what version 0.5.0 published.
   std::map<size_t, std::string> names_of_wholes;
+
+  // Only fetching the second row's link can tell.
+  std::vector<Cut> possible_cuts;
 
  private:
   void find_inputs();

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <mutex>
 
 #include "app/client/output.h"
 #include "app/client/remote/download.h"
@@ -43,6 +44,7 @@ class Sync {
 
   void run() {
     begin();
+    find_cut_rows();
     batch_.run_pass_over_rest(workers_, std::bind_front(&Sync::take_file, this));
     carry_out_plans();
     batch_.run_pass_over_rest(workers_, [&](BatchWorker&, size_t position) { return result_of(position); });
@@ -130,6 +132,26 @@ class Sync {
     }
   }
 
+  // A link that yields no picture may be the rest of a text, without which the row before it would erase others.
+  void find_cut_rows() {
+    std::mutex mutex;
+    workers_.for_each(selection_.possible_cuts.size(), [&](BatchWorker& worker, size_t n) {
+      const auto& [row, rest] = selection_.possible_cuts[n];
+      try {
+        InputFile link{.path = rest.file};
+        fetcher_.refresh(link, selection_.link_to(rest.file), worker.extractors);
+      } catch (const Rejected& rejected) {
+        if (rejected.code != "no_features") {
+          const std::lock_guard lock(mutex);
+          cut_rows_[row.file] = fmt::format(
+              "lines {} and {} may be one row, since the second yields no picture; quote a cell that holds a line "
+              "break, or give each row a cell for each heading",
+              row.line, rest.line);
+        }
+      }
+    });
+  }
+
   bool explore(BatchWorker& worker, size_t position) {
     try {
       if (InputFile& input = selection_.inputs[position]; is_url(input.path.native())) {
@@ -148,6 +170,9 @@ class Sync {
     File& file = selection_.files[position];
     file.must_be_sent = run_.is_vouched_for();
     file.has_failed = true;
+    if (const auto cut = cut_rows_.find(selection_.inputs[position].path); cut != cut_rows_.end()) {
+      throw Rejected("bad_request", cut->second);
+    }
     const bool is_stranger = explore(worker, position);
     require_row_to_mean_file(selection_, position, run_, survey_, worker.peer);
     file.has_failed = false;
@@ -360,6 +385,8 @@ class Sync {
   std::optional<Scout> scout_;
   Plan plan_;
   std::vector<Progress> progress_;
+  // What to say of them, by their URLs.
+  std::map<std::string, std::string> cut_rows_;
 };
 
 }  // namespace
