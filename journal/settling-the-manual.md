@@ -51,4 +51,4 @@ The test runs the unit's command and has `systemd-analyze` verify the file. Neit
 ## The container
 
 The recipe installs no recommended packages, so its Python client lacked NumPy. It had lacked `curl` too, until the package came to depend on `libcurl4`. A test now requires it to name all that the package recommends.
-No container engine has built it. Its last `RUN` line ran in a minimal Debian 12 under `chroot`, where the README's commands, a URL and the Python client then worked.
+No container engine has built it. Each of its two `RUN` lines ran in a minimal Debian 12 under `chroot`. The first built the package. After the second, the README's commands, a URL and the Python client worked.
