@@ -6,7 +6,7 @@ import shutil
 from pathlib import Path
 
 import pytest
-from advice import follow
+from advice import YES, follow, settle
 from proxy import BUSY, before_first_write, proxying
 from test_mirroring import ALL, edit, folder, names, titles, write_manifest, write_names  # noqa: F401
 from test_remote_pictures import site  # noqa: F401
@@ -173,6 +173,40 @@ def test_a_scan_that_was_set_aside_keeps_the_texts_that_its_rescan_lacks(peer, c
     Path("f/old.tif").unlink()
     assert "lacks its texts" in peer.run("publish", "f", "--delete", check=False).stdout
     assert "old.tif" in names(client)
+
+
+@pytest.mark.parametrize("is_remote", [False, True])
+def test_a_rescan_that_cannot_be_read_keeps_the_texts_that_it_lacks(peer, client, scan, site, is_remote):
+    def sync():
+        rows = "".join(f"{site.url}/{file.name},CC0\n" for file in Path("www").iterdir())
+        Path("m.csv").write_text(f"file,rights\n{rows}")
+        return peer.run("publish", *(["--manifest", "m.csv"] if is_remote else ["www"]), "--delete", check=False)
+
+    sync()
+    name = f"{site.url}/1.tif" if is_remote else "1.tif"
+    edit(client, name, title="One")
+    Path("www/1.tif").unlink()
+    Path("www/4.tif").unlink()
+    rescan = Path(scan("www/new.tif", 1.1))
+    assert "lacks its texts" in sync().stdout
+    rescan.write_bytes(rescan.read_bytes()[:100])
+    Path("www/3.tif").unlink()
+    assert "lacks its texts" in sync().stdout
+    assert titles(client) == [(name, "One")] and len(names(client)) == 3
+
+
+@pytest.mark.parametrize("name", ["third.tif", "1.tif"])
+def test_a_further_renamed_rescan_is_offered_the_latest_texts_first(peer, client, scan, folder, name):
+    command = ("f", "--replace", "--delete")
+    edit(client, "1.tif", title="Wrong")
+    (folder / "1.tif").unlink()
+    peer.run("publish", scan("f/second.tif", 1.1), "--title", "Wrong", "--rights", "CC0")
+    peer.run("publish", *command)
+    edit(client, "second.tif", title="Corrected")
+    (folder / "second.tif").unlink()
+    settle(peer, {scan(f"f/{name}", 1.2): YES}, *command)
+    peer.run("publish", *command)
+    assert titles(client) == [(name, "Corrected")]
 
 
 def test_a_dry_run_has_the_same_doubt_as_the_sync(peer, scan, folder):

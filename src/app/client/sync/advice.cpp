@@ -110,7 +110,11 @@ class Advice {
 
   Json give_for_orphan(const std::string& name) {
     message_ = fmt::format("{} has its look, and lacks its texts", as_utf8(path_));
-    offer("they are that file's", alone(&doubt_.choices.front(), false) + only_pages());
+    if (file_.pages.empty()) {
+      message_ += ". If they are that file's, sync again once it can be read";
+    } else {
+      offer("they are that file's", alone(&doubt_.choices.front(), false) + only_pages());
+    }
     offer("it is to go with its texts", command_to_remove(doubt_.other->image, name, peer_));
     return {{"message", message_}, {"advice", offers_}};
   }

@@ -382,6 +382,10 @@ class FileListing {
     return pages;
   }
 
+  bool has_needed_text(const Entry& entry) const {
+    return std::ranges::any_of(left_out(file_), [&](size_t text) { return !last_texts(entry)[text].empty(); });
+  }
+
   // What --delete has ended of the page and its earlier scans, whose texts it gets. A look alone only raises a doubt.
   Entries deleted_listings_of(const Page& page, const Entries& entries) {
     Entries same = those(entries, [&](const Entry& entry) {
@@ -407,13 +411,34 @@ class FileListing {
                return own.key.name == scan.key.name && own.note->place == scan.note->place;
              });
     });
-    const Entries owed = those(alike, [&](const Entry& entry) {
-      return std::ranges::any_of(left_out(file_), [&](size_t text) { return !last_texts(entry)[text].empty(); });
-    });
-    if (same.empty() && scans.empty() && !owed.empty() && !now_.run.force) {
-      throw Doubt{.kind = Kind::like_deleted, .other = owed.front()->key, .choices = texts_of(owed)};
+    const Entries owed = those(alike, [&](const Entry& entry) { return has_needed_text(entry); });
+    if (same.empty() && !owed.empty() && !now_.run.force) {
+      require_clear_origin(page, scans, owed);
     }
     return joined(same, scans);
+  }
+
+  // `scans` have the page's name and look, and `owed` at least its look. A listing whose file has only just gone may be
+  // a scan that came between those and the page, so its texts are offered first.
+  void require_clear_origin(const Page& page, const Entries& scans, const Entries& owed) {
+    const Entries later = those(now_.loose_lookalikes(file_, page), [&](const Entry& loose) {
+      const auto has_its_texts = [&](const Entry& scan) {
+        return std::ranges::all_of(left_out(file_), [&](size_t text) {
+          return loose.live->texts[text].empty() || loose.live->texts[text] == last_texts(scan)[text];
+        });
+      };
+      return loose.key.name != name_ && has_needed_text(loose) && !any(scans, has_its_texts);
+    });
+    if (!scans.empty() && later.empty()) {
+      return;
+    }
+    std::vector<Texts> choices = texts_of(later);
+    for (const Texts& texts : texts_of(scans.empty() ? owed : scans)) {
+      if (std::ranges::count(choices, texts) == 0) {
+        choices.push_back(texts);
+      }
+    }
+    throw Doubt{.kind = Kind::like_deleted, .other = (later.empty() ? owed : later).front()->key, .choices = choices};
   }
 
   Listing listing_for(const Page& page, const Entries& entries, const Entries& sources, const Entries& deleted) {

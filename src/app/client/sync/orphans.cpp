@@ -24,6 +24,13 @@ std::set<ImageId> disputed_images(const Selection& selection, const Plan& plan) 
       }
     }
   }
+  for (const auto& [position, doubts] : plan.doubts) {
+    for (const Doubt& doubt : doubts) {
+      if (doubt.kind == Doubt::Kind::like_deleted) {
+        images.insert(doubt.other->image);
+      }
+    }
+  }
   return images;
 }
 
@@ -317,6 +324,18 @@ class Orphans {
     return doubt;
   }
 
+  // Those of a file that cannot be read now are the ones that it had when it was listed.
+  std::vector<ImageId> pages_of(const File& file) const {
+    std::vector<ImageId> pages;
+    std::ranges::transform(file.pages, std::back_inserter(pages), &Page::id);
+    for (const Entry* entry : file.pages.empty() ? holdings_.named(tag_of(file.name)) : Entries()) {
+      if (entry->live && entry->note && entry->note->is_claimed_by(file.collection)) {
+        pages.push_back(entry->key.image);
+      }
+    }
+    return pages;
+  }
+
   // Each costs a request for its look, so it takes only those that lack a kind of text which an orphan has.
   void index_pages_without_texts() {
     Entry all{.live = Listing(), .note = Note()};
@@ -325,10 +344,10 @@ class Orphans {
     }
     std::vector<ImageId> images;
     for (size_t position = 0; position < selection_.files.size(); ++position) {
-      for (const Page& page : selection_.files[position].pages) {
-        holders_[page.id].push_back(position);
-        if (inheritance_of(all, selection_.files[position], page.id)) {
-          images.push_back(page.id);
+      for (const ImageId page : pages_of(selection_.files[position])) {
+        holders_[page].push_back(position);
+        if (inheritance_of(all, selection_.files[position], page)) {
+          images.push_back(page);
         }
       }
     }

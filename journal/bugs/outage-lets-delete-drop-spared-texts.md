@@ -1,0 +1,15 @@
+# One night's outage let `--delete` drop the texts that it had spared
+
+**Found by** the tester of the clients, a model, with random histories of URLs on real peers. 0.5.0 has it too.
+
+**How it showed.** `--delete` kept a listing, because its renamed rescan lacked its title. On a night when the rescan could not be fetched or read, the listing went. Later syncs exited with 0.
+
+**Cause.** Heirs were sought only among the pages that this run had read. An unreadable file stops deletions only if it has no listing, and the rescan had one.
+
+**Fix.** The listings of a file that cannot be read stand in for its pages. The message then offers no command that gives it the texts, since it is not known which page should get them.
+
+**Not taken.** Sparing every listing with a text while any file is unreadable. One dead URL would then keep deleted pictures public.
+
+**Cost.** A read of a look for each such listing that lacks a kind of text, and only if a listing with texts is about to go.
+
+**Test.** `test_a_rescan_that_cannot_be_read_keeps_the_texts_that_it_lacks`, whose two cases failed before.
