@@ -11,4 +11,4 @@ The index alone proves only that the folder once had the listing. So without a r
 
 **Cost.** One more reading of the index after each `recover`.
 
-**Test.** `test_deleted_files_are_found_though_their_note_was_lost`, whose two cases failed before.
+**Test.** `test_deleted_files_are_found_though_their_note_was_lost`, whose two cases failed before. `test_a_deleted_file_is_found_though_its_note_and_index_were_lost` is expected to fail.

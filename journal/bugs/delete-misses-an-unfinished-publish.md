@@ -9,4 +9,4 @@ Listings that the catalogue shows as ended are read too, since the unfinished pu
 
 **Cost.** One read for each listing of the folder that was replaced, renamed or removed. None for those that `--delete` ended.
 
-**Test.** `test_a_listing_that_the_catalogue_still_lacks_is_found`.
+**Test.** `test_a_listing_that_the_catalogue_still_lacks_is_found`. Its case of a file that is given alone is expected to fail.

@@ -20,3 +20,4 @@ The last tester of the clients, a model, found such lines in five encodings, as 
 
 **Outcome.** The guess is deleted. Its three forms each either garbled a line or refused a sound one with no way past, because the bytes do fit both readings.
 Now every line beyond ASCII that is valid UTF-8 is refused, with both readings in the message, and `--only-encoding` is the user's word for the sheet. Four sound sheets of the tests that passed before now need it. Two older encodings in one sheet still cannot be told.
+"Dvořák" in windows-1250 has the bytes of "Dvoøák" in windows-1252, so only a guess at the language could refuse it. `test_rows_in_two_older_encodings_are_not_garbled` is expected to fail.

@@ -12,4 +12,4 @@
 
 **Cost.** None. A placeholder at a single URL still passes for a new picture.
 
-**Test.** `test_a_placeholder_ends_no_listing_of_a_url_that_is_signed_anew`, whose four cases failed before.
+**Test.** `test_a_placeholder_ends_no_listing_of_a_url_that_is_signed_anew`, whose four cases failed before. `test_a_placeholder_at_one_signed_url_deletes_nothing` is expected to fail.

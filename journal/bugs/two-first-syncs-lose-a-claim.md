@@ -16,6 +16,9 @@
 
 **Cost.** A fourth note for each new listing, in the request that has the other three. One more request for each listing that `--delete` finds gone, which reads the 256 shards of the notes. Neither was timed alone.
 
-**What remains,** by reading. `--replace` reads no receipts, so it can end an earlier scan that the other folder still has, until that has synced again. Version 0.5.0 writes none.
+**What remains.** `--replace` reads no receipts, and version 0.5.0 writes none. We had expected it to end an earlier scan that the other folder still has.
+It does, but so it does without any race: a listing belongs to the folder that synced it last, as the manual says, or else a moved folder could replace nothing.
+What the race does change is a rescan in the folder that lost its claim. Unless that has synced in between, the rescan gets none of the earlier scan's texts, which stays listed with them.
+That case of `test_a_rescan_in_the_folder_that_synced_first_gets_the_texts` is expected to fail.
 
 **Test.** `test_of_two_first_syncs_at_once_neither_loses_its_claim`, whose two cases failed before.

@@ -51,3 +51,6 @@ A JPEG that was turned by its orientation tag needs `--force` to replace its ear
 Six cases of `test_a_sync_keeps_the_sound_picture_where_the_length_tells_nothing` are expected to fail, for those that are left.
 
 **Outcome.** Closed by [the sync that does not guess](../sync-as-a-plan.md). The length is now in the network, and the time of modification is not asked. A TIFF, BMP or JPEG 2000 of its old length fails if it keeps 3 features exactly, so a retouched one needs `--force` after all. A listing from before the notes is not replaced by a sync. All six cases pass.
+
+**Still open** is damage that changes the length, and that no decoder sees. An uncompressed file is then byte for byte a sound one of another picture.
+`test_a_file_that_was_copied_as_text_does_not_replace_the_sound_one` is expected to fail.

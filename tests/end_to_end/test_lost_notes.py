@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 from advice import in_doubt
 from proxy import proxying
+from system.marks import open_bug
 from test_mirroring import ALL, folder, names  # noqa: F401
 from test_syncs import client, has_thumbnail, peer, scan  # noqa: F401
 
@@ -85,6 +86,14 @@ def test_deleted_files_are_found_though_their_note_was_lost(peer, client, lose, 
     assert names(client) == (ALL[1:] if has_receipt else ALL)
 
 
+@open_bug("delete-misses-a-listing-whose-note-is-lost")
+def test_a_deleted_file_is_found_though_its_note_and_index_were_lost(peer, client, lose):
+    lose("listing")
+    Path("f/1.tif").unlink()
+    sync_in_era(1, peer, "--delete")
+    assert names(client) == ALL[1:]
+
+
 @pytest.mark.parametrize("how", ["in a new era", "once its file is back", "by force"])
 def test_a_lost_look_is_saved_again(peer, scan, lose, how):
     lose("look")
@@ -118,7 +127,11 @@ def test_a_removal_counts_as_later_than_a_deletion_though_the_run_number_was_los
 
 
 @pytest.mark.parametrize(
-    "command", ["publish f --delete", "publish f --replace", "publish f --no-thumbnails", "remove f"]
+    "command",
+    [
+        *("publish f --delete", "publish f --replace", "publish f --no-thumbnails", "remove f"),
+        pytest.param("publish f/1.tif --replace", marks=open_bug("delete-misses-an-unfinished-publish")),
+    ],
 )
 def test_a_listing_that_the_catalogue_still_lacks_is_found(peer, client, scan, folder, command):
     (unfinished,) = client.listings(name="1.tif")

@@ -119,6 +119,26 @@ def test_a_picture_that_is_back_after_a_placeholder_is_not_skipped(peer, client,
     assert titles(client) == ["1", "2"] and client.search("www/1.tif").results[0].match == "identical"
 
 
+@open_bug("placeholders-replace-a-collection")
+def test_a_placeholder_at_one_url_replaces_nothing(peer, client, scan, site):
+    command = ("--replace", *manifest(f"{site.url}/1.tif", f"{site.url}/2.tif"))
+    peer.run("publish", *command)
+    before = set(client.listings())
+    scan("www/1.tif", 9)
+    peer.run("publish", *command, check=False)
+    assert before <= set(client.listings())
+
+
+@open_bug("placeholder-at-a-signed-url")
+def test_a_placeholder_at_one_signed_url_deletes_nothing(peer, client, scan, site):
+    peer.run("publish", *manifest(f"{site.url}/1.tif?sig=1", f"{site.url}/2.tif", f"{site.url}/3.tif"))
+    before = set(client.listings())
+    scan("www/1.tif", 9)
+    rows = manifest(f"{site.url}/1.tif?sig=2", f"{site.url}/2.tif", f"{site.url}/3.tif")
+    peer.run("publish", "--delete", *rows, check=False)
+    assert before <= set(client.listings())
+
+
 def test_a_row_that_a_line_break_has_cut_is_not_used(peer, client, site):
     for title, exit_code in (("Harbour at night", 0), ("Harbour\nat night", 1)):
         Path("m.csv").write_text(f"file,title,rights\n{site.url}/1.tif,{title},InC\n{site.url}/2.tif,Mill,CC0\n")

@@ -8,6 +8,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from proxy import before_first_write, proxying
+from system.marks import open_bug
 from test_mirroring import ALL, edit, folder, names, titles, write_manifest, write_names  # noqa: F401
 from test_syncs import client, has_thumbnail, peer, scan  # noqa: F401
 
@@ -149,6 +150,20 @@ def test_of_two_first_syncs_at_once_neither_loses_its_claim(peer, client, scan, 
     assert names(client) == ALL
     delete_first("g", quick)
     assert names(client) == ALL[1:]
+
+
+@pytest.mark.parametrize("is_at_once", [False, pytest.param(True, marks=open_bug("two-first-syncs-lose-a-claim"))])
+def test_a_rescan_in_the_folder_that_synced_first_gets_the_texts(peer, client, scan, is_at_once):
+    scan("f/1.tif", 1), scan("g/1.tif", 1)
+    if is_at_once:
+        with proxying(before_first_write(peer, lambda: peer.run("publish", "g"))) as url:
+            mosaic("publish", "f", "--peer", url, token=peer.token)
+    else:
+        peer.run("publish", "g"), peer.run("publish", "f")
+    edit(client, "1.tif", title="One")
+    scan("g/1.tif", 1.1)
+    peer.run("publish", "g", "--replace")
+    assert titles(client) == [("1.tif", "One")] * 2
 
 
 @pytest.mark.parametrize("column", ["title", "listing name"])

@@ -7,6 +7,7 @@ from unicodedata import normalize
 
 import pytest
 
+from .marks import open_bug
 from .pictures import picture, save
 
 
@@ -269,6 +270,13 @@ def test_rows_in_two_encodings_are_refused(site, encoding, title, added):
     peer, *_ = site.found(3)
     done = peer.run(*sheet_with(encoding, title, added, "utf-8"))
     assert (titles(peer), "line 3" in done.stderr, added in done.stderr) == ([], True, True)
+
+
+@open_bug("manifest-in-two-encodings")
+def test_rows_in_two_older_encodings_are_not_garbled(site):
+    peer, *_ = site.found(3)
+    peer.run(*sheet_with("windows-1252", "Étude", "Dvořák", "windows-1250"))
+    assert set(titles(peer)) <= {"Étude", "Dvořák"}
 
 
 @pytest.mark.parametrize(

@@ -7,10 +7,11 @@ from pathlib import Path
 
 import pytest
 from end_to_end.advice import NO, UNANSWERED, YES, in_doubt, settle
+from PIL import ImageOps
 
-from .marks import require
+from .marks import open_bug, require
 from .peers import finish, sure
-from .pictures import picture, rescan, save
+from .pictures import detailed, picture, rescan, save
 from .syncs import (
     cache,  # noqa: F401
     lay_out,
@@ -498,3 +499,18 @@ def test_a_removed_name_stays_guarded_after_a_move(site, moves):
     save(folder / "1.jpg", picture(2))
     in_doubt(peer, folder, *options)
     assert peer.catalogue() == []
+
+
+@open_bug("unlike-rescan-of-a-removed-picture")
+def test_a_removed_pictures_mirrored_detail_is_not_published_under_a_new_name(site):
+    peer, *_ = site.found(3)
+    file = save("scans/a.jpg", detailed(1))
+    sync(peer, "scans")
+    whole = detailed(1)
+    detail = save("b.jpg", ImageOps.mirror(whole.crop((0, 0, whole.width // 2, whole.height // 2))))
+    require(peer.ask("search", detail)["results"][0]["match"] == "copy", "a search knows it")
+    peer.must("remove", file)
+    file.unlink()
+    detail.rename("scans/b.jpg")
+    peer.run("publish", "scans")
+    assert not peer.catalogue()
