@@ -129,7 +129,10 @@ Legacy work_out(std::map<ImageId, OwnListing> listings, ImageId heir) {
   for (auto& [id, listing] : listings) {
     const std::map<ImageId, dht::Version> predecessors = catch_up(id, listings);
     if (id == heir && !predecessors.empty()) {
-      legacy.heir_caught_up = listing.label;
+      // A rival that has replaced it took over from its predecessors too, and may have changed those texts.
+      if (!legacy.is_replaced(id, listing.version)) {
+        legacy.heir_caught_up = listing.label;
+      }
     } else if (predecessors.contains(heir)) {
       // One that is done beside the heir has failed, so it need not count as later than the heir's edits.
       legacy.heir_keeps = listing.done ? listings.at(heir).edits.texts_after(predecessors.at(heir)) : Label::Texts();

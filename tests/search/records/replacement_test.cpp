@@ -151,6 +151,42 @@ TEST_F(Replacements, OfDozensAllSucceedAndNoTextIsLost) {
   EXPECT_EQ(live_among(0, 65), live);
 }
 
+TEST_F(Replacements, OneThatIsRepeatedKeepsTheTextOfARivalThatHasTakenOverFromItsFirstTry) {
+  const Address far = world.host(kOurs).address();
+  const Address middle = world.host(1).address();
+  world.fabric().set_links([=](Address from, Address /*to*/) {
+    return simulated::Link{.delay = from == far ? 40 * kDelay : from == middle ? 4 * kDelay : 1ms};
+  });
+  for (uint32_t step = 0; step < 8; ++step) {
+    const std::string name = std::to_string(step);
+    ASSERT_TRUE(network.publish(0, made_up_image(3 * step), {.name = name, .rights = "CC0"}));
+    const auto begin = [&](size_t peer, uint32_t image, ListingEdit edit, std::optional<Outcome<Published>>* result) {
+      return RecordNetwork::keep_result(
+          network.node(peer).publisher().replace(made_up_image(image), std::move(edit), network.in(20s, peer)), result);
+    };
+    const auto await_listing = [&](uint32_t image) {
+      const ImageId id = id_of(made_up_image(image));
+      const size_t holder = network.holders_of(id).front();
+      return world.run_until([&] { return !network.stored_at(holder, id).listings.empty(); });
+    };
+    std::optional<Outcome<Published>> first;
+    std::optional<Outcome<Published>> rival;
+    TaskScope racers;
+    racers.spawn(begin(kOurs, (3 * step) + 1, {.name = name}, &first));
+    ASSERT_TRUE(await_listing((3 * step) + 1));
+    racers.spawn(begin(1, (3 * step) + 2, {.name = name, .rights = "Reserved"}, &rival));
+    ASSERT_TRUE(await_listing((3 * step) + 2));
+    ASSERT_TRUE(network.replace(2, made_up_image((3 * step) + 1), {.name = name}));
+    ASSERT_TRUE(world.run_until([&] { return racers.size() == 0; }));
+    ASSERT_TRUE(*rival);
+  }
+  const std::vector<CatalogueItem> listed = network.list(0);
+  EXPECT_EQ(listed.size(), 8);
+  for (const CatalogueItem& item : listed) {
+    EXPECT_EQ(item.label.rights, "Reserved");
+  }
+}
+
 TEST_F(Replacements, AThumbnailOrSizeIsSavedBesideARivalThatOnlyKeepsTheOldOne) {
   for (uint32_t step = 0; step < 20; ++step) {
     const std::string name = std::to_string(step);
