@@ -57,7 +57,7 @@ std::optional<wire::Key> Papers::read_file() {
 
 std::string Papers::file_contents() const {
   wire::OrdersFile saved;
-  for (const Ledger::Entry& entry : ledger_.entries()) {
+  for (const Ledger::Entry& entry : (before_loan_ ? *before_loan_ : ledger_).entries()) {
     saved.add_orders(entry.bytes);
   }
   saved.set_lineage_root(lineage_root_);
@@ -138,7 +138,29 @@ void Papers::note_joined(uint64_t root) {
   }
 }
 
+void Papers::borrow() {
+  if (!before_loan_) {
+    before_loan_.emplace(ledger_);
+  }
+}
+
+void Papers::give_back() {
+  const std::optional<Ledger> own = std::exchange(before_loan_, std::nullopt);
+  if (!own || own->digest() == ledger_.digest()) {
+    return;
+  }
+  ledger_.remove_all_but_the_first();
+  for (const Ledger::Entry& entry : own->entries()) {
+    if (const std::optional<Order> order = Order::parse(entry.bytes)) {
+      ledger_.add(*order);
+    }
+  }
+  key_.reset();
+  note_change();
+}
+
 void Papers::change_sides(uint64_t root) {
+  give_back();
   if (lineage_root_ != 0) {
     std::vector<std::string> removed = ledger_.remove_all_but_the_first();
     if (has_joined_) {

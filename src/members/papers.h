@@ -49,6 +49,9 @@ class Papers {
   // Makes way for that lineage's orders and key. Those of another stop counting, but for the first stewards. A folder
   // that has ever joined brings them along.
   void change_sides(uint64_t root);
+  // The orders that are added from now on are another lineage's. They are not saved, and last until `give_back`.
+  void borrow();
+  void give_back();
   std::vector<std::string> take_brought_along();
   // Puts one of those back.
   void keep_bringing(std::string order) { brought_along_.push_back(std::move(order)); }
@@ -75,6 +78,7 @@ class Papers {
   uint64_t lineage_root_ = 0;
   bool has_joined_ = false;
   std::vector<std::string> brought_along_;
+  std::optional<Ledger> before_loan_;
   KeptFile file_;
   std::optional<wire::Key> key_;
   const Card card_;

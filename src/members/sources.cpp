@@ -57,6 +57,8 @@ uint64_t Sources::lineage_root() {
 
 bool Sources::heeds(Address peer, uint64_t its_root) {
   if (its_root == 0 || its_root == lineage_root()) {
+    has_met_kin_ = true;
+    papers_.give_back();
     return true;
   }
   const dht::Lineage& own = dht_.lineage();
@@ -70,8 +72,15 @@ bool Sources::heeds(Address peer, uint64_t its_root) {
     return false;
   }
   is_parted_from_a_contact_ |= is_contact(peer) && !own.is_invited();
-  // A guest passes nothing on, and needs a key even to be turned away.
-  return own.is_invited() || (papers_.card().role != Role::hold && !papers_.key());
+  if (own.is_invited()) {
+    return true;
+  }
+  // A guest needs a key even to be turned away, and gets none without the orders.
+  const bool needs_its_key = papers_.card().role != Role::hold && !papers_.key() && !has_met_kin_;
+  if (needs_its_key) {
+    papers_.borrow();
+  }
+  return needs_its_key;
 }
 
 void Sources::note_caught_up() {

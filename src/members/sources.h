@@ -54,6 +54,7 @@ class Sources {
   // Its orders are those of the DHT's lineage, and go with that through a recovery.
   bool has_joined_;
   std::optional<Time> astray_since_;
+  bool has_met_kin_ = false;
   bool is_parted_from_a_contact_ = false;
   std::map<Address, OrderId> vouchers_;
   std::function<void()> on_expulsions_to_judge_ = [] {};

@@ -118,6 +118,59 @@ TEST_F(PartedLineages, OrdersDoNotCross) {
   expect_the_live_side_open();
 }
 
+class GuestOfALoneSponsor : public PartedLineages {
+ protected:
+  // The guest is off while its sponsor parts, and each side blocks an image.
+  void SetUp() override {
+    PartedLineages::SetUp();
+    Peer& guest = join(ticket_from(peers[0], {.role = Role::publish}));
+    world.run_for(10s);
+    cut_power(guest);
+    guest.contacts = {peers[kLive].host.address(), peers[0].host.address()};
+    block(peers[0], 1);
+    Peer& lone = part();
+    block(lone, 2);
+  }
+  uint64_t orders_of_the_guest() const { return peers.back().ledger().digest(); }
+};
+
+TEST_F(GuestOfALoneSponsor, KeepsTheOrdersOfItsNetworkIfBothAnswer) {
+  world.fabric().heal();
+  start(peers.back());
+  world.run_for(30s);
+  EXPECT_EQ(orders_of_the_guest(), peers[0].ledger().digest());
+}
+
+TEST_F(GuestOfALoneSponsor, KeepsThemIfItsNetworkAnswersLater) {
+  start(peers.back());
+  world.run_for(20s);
+  world.fabric().heal();
+  world.run_for(1min);
+  EXPECT_EQ(orders_of_the_guest(), peers[0].ledger().digest());
+  EXPECT_TRUE(asks(peers.back(), peers[0]));
+}
+
+TEST_F(GuestOfALoneSponsor, KeepsThemThroughARestart) {
+  start(peers.back());
+  world.run_for(20s);
+  cut_power(peers.back());
+  cut_power(peers[kLive]);
+  world.fabric().heal();
+  start(peers.back());
+  world.run_for(30s);
+  EXPECT_EQ(orders_of_the_guest(), peers[0].ledger().digest());
+}
+
+TEST_F(GuestOfALoneSponsor, TakesItsOrdersByRejoining) {
+  Peer& guest = peers.back();
+  ASSERT_TRUE(rejoin(guest, peers[kLive]));
+  world.run_for(30s);
+  EXPECT_TRUE(asks(guest, peers[kLive]));
+  cut_power(guest);
+  start(guest);
+  EXPECT_TRUE(guest.ledger().blocks().images.contains({.tail = 2}));
+}
+
 TEST_F(PartedLineages, APeerThatRejoinsBringsItsBlocksButNotItsClosing) {
   Peer& lone = part_and_close();
   block(lone, 1);
