@@ -12,7 +12,7 @@ A coordinator did the same for up to 10 s after its client had given up.
 and otherwise leaves them to the holder.
 
 **A gap in that fix,** found by the tester of the core's fixes, a model: a holder that was cut off or paused while it finished still took itself for the first, and trusted its stale store on its return. Both images went in 13 of 15 aimed runs.
-It now also needs its lease. Of 15 runs since, 14 passed and one missed its set-up. `tests/system/test_unfinished_replacements.py` keeps the case with both faults, and is skipped if they miss their moment.
+It now also needs its lease. Of 15 runs since, 14 passed and one missed its set-up. `tests/system/test_unfinished_replacements.py` keeps the case with both faults, and begins again if they miss their moment.
 
 **What remains.** A tombstone that was sent before the removal may still arrive after it. The replacement has then taken effect, as a `busy` write may. That [has been seen, and is open](late-tombstone-undoes-a-backing-out.md).
 

@@ -7,8 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
-import pytest
 
+from .aiming import aim, until_it_hits
 from .faults import heal, shell
 from .images import clustered, descriptors, near_copy
 from .marks import needs_many_cores, require, takes_minutes
@@ -112,6 +112,7 @@ def cut_off(peers):
 
 @takes_minutes(2)
 @needs_many_cores
+@until_it_hits
 def test_what_is_published_after_a_recover_stays_found(site):
     # The rate makes a small list take as long to move as a large one. --no-adapt: the searches split nothing.
     peers = site.found(16, "--handover-rate", 400, "--no-adapt")
@@ -132,8 +133,7 @@ def test_what_is_published_after_a_recover_stays_found(site):
     cut_off(holders)
     time.sleep(12)
     survivor.must("recover", "--accept-data-loss")
-    if "the network goes on with" in survivor.log():
-        pytest.skip("these holders vote in half of the ring, so the recovery shuts them out")
+    aim("the network goes on with" not in survivor.log(), "a recovery of under half of the ring")
 
     later = survivor.save_numbered(range(100, 130))
     require(survivor.sure_tally(later, near_copy) == {"found": 30}, "found at first")

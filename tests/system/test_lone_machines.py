@@ -7,6 +7,7 @@ import pytest
 
 from local_network import wait_for
 
+from .aiming import aim, until_it_hits
 from .clocks import Clocks
 from .faults import cut, heal
 from .images import descriptors, id_of, one_changed
@@ -201,6 +202,7 @@ def test_a_lone_copy_that_missed_removals_brings_back_no_image(site):
 
 
 @takes_minutes(2)
+@until_it_hits
 def test_a_passing_disk_error_erases_no_lone_copy(site):
     large, (lone, _) = leave_one_machine(site, miss_removals=1)
     for peer in large:
@@ -208,8 +210,11 @@ def test_a_passing_disk_error_erases_no_lone_copy(site):
         peer.start("--max-upload", "500KB")
         wait_for(lambda: are_only_holders(large), "the restarted holder")
     lone.start(restore_signals=False)
-    if not until(lambda: any(view.get("role") == "filling" for view in lone.status(True).get("ranges", [])), 60, 0.05):
-        pytest.skip("the fault has missed its moment")
+
+    def is_filling():
+        return any(view.get("role") == "filling" for view in lone.status(True).get("ranges", []))
+
+    aim(until(is_filling, 60, 0.05), "the fill")
     time.sleep(0.2)
     resource.prlimit(lone.process.pid, resource.RLIMIT_FSIZE, (1, -1))
     time.sleep(3)

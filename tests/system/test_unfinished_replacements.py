@@ -7,6 +7,7 @@ from itertools import count
 
 import pytest
 
+from .aiming import aim, until_it_hits
 from .faults import heal, shell
 from .images import descriptors, id_of
 from .marks import needs_prompt_cores, require, takes_minutes
@@ -23,18 +24,20 @@ def are_refused_for_room(peer, numbers):
     return are_unsaved and peer.status()["stored"]["room_bytes"] == 0
 
 
-def fill(peer):
+def fill(peer, keeps_on_until=0):
     numbers, refused, end = count(1000), 0, time.monotonic() + 120
     while refused < 2:
         require(time.monotonic() < end, "the stores do not fill")
         refused = refused + 1 if are_refused_for_room(peer, [next(numbers) for _ in range(2)]) else 0
+    while time.monotonic() < keeps_on_until:
+        peer.publish(descriptors(next(numbers), 300), deadline_ms=2000)
     return range(1000, next(numbers))
 
 
 def busy_at_full_stores(site, peer):
     """The record of so small an image passes at a full store, and its postings do not."""
     ballast, rows = fill(peer), descriptors(2, 12)
-    require(peer.publish(rows, name="n", replace=True, deadline_ms=2000).status == 503, "busy")
+    aim(peer.publish(rows, name="n", replace=True, deadline_ms=2000).status == 503, "busy")
     return id_of(rows), ballast, time.monotonic()
 
 
@@ -45,12 +48,14 @@ def coordinator_dies_and_stores_fill(site, peer):
         require(until(lambda: peer.has(id_of(rows)), 10, pause=0.01), "the record")
         far.kill()
     failed_at = time.monotonic()
-    return id_of(rows), fill(peer), failed_at
+    # Full stores can find room again, which the holder would use.
+    return id_of(rows), fill(peer, keeps_on_until=failed_at + 28), failed_at
 
 
 @needs_prompt_cores
 @takes_minutes(1)
 @pytest.mark.parametrize("fail", [busy_at_full_stores, coordinator_dies_and_stores_fill])
+@until_it_hits
 def test_the_old_image_stays_though_a_holder_had_begun_to_finish(site, fail):
     peer, *_ = site.found(4, "--max-disk", "4MB", "--freeze-vocabulary")
     old = peer.save(descriptors(1), name="n", title="kept")
@@ -60,10 +65,10 @@ def test_the_old_image_stays_though_a_holder_had_begun_to_finish(site, fail):
     if fail is coordinator_dies_and_stores_fill and not peer.has(old):
         assert sure(lambda: peer.get(new, "/audit"))["min_copies"] >= 3
         assert until(lambda: [(one["id"], one["title"]) for one in peer.catalogue(name="n")] == [(new, "kept")], 30)
-        pytest.skip("the replacement was finished, so there is nothing to back out of")
+        aim(False, "the stores fill before the replacement is finished")
     require(peer.has(old) and sure(lambda: peer.remove(new))["removed"] == 1, "both were listed")
     time.sleep(15)
-    require([one["id"] for one in peer.catalogue(name="n")] == [old] and peer.has(old), "backed out")
+    assert [one["id"] for one in peer.catalogue(name="n")] == [old] and peer.has(old)
     # Room is made by removing other images.
     each(lambda n: peer.erase(id_of(descriptors(n, 300))), ballast)
     peer.save(descriptors(3))
@@ -100,6 +105,7 @@ def test_full_stores_take_removals_whatever_their_texts_and_names(site):
 
 
 NAMES = 6
+SECONDS_BEFORE_A_HOLDER_FINISHES = 20
 
 
 def images(views, wanted, first):
@@ -111,13 +117,9 @@ def images(views, wanted, first):
     return [next(fitting) for _ in range(NAMES)]
 
 
-def aim(has_hit, what):
-    if not has_hit:
-        pytest.skip(f"the faults have missed their moment: {what}")
-
-
 @takes_minutes(1)
 @pytest.mark.parametrize("run", range(2))
+@until_it_hits
 def test_the_old_image_stays_though_the_finisher_was_away(site, run):
     peers = site.found(6, "--freeze-vocabulary", "--no-adapt", "--impair-delay-ms", 100)
     settle(peers)
@@ -149,17 +151,20 @@ def test_the_old_image_stays_though_the_finisher_was_away(site, run):
     # The first holder begins to finish, and drops out while it saves the postings.
     aim(until(lambda: postings(peer) > before, 30, pause=0.005), "finishing")
     time.sleep(0.12)
+    cut_at = time.monotonic()
     shell(f"nft add rule ip cut input udp sport {victim.port} drop")
     time.sleep(0.7)
     shell(f"nft add rule ip cut input udp dport {victim.port} drop")
     victim.pause()
     time.sleep(6)
-    both = [n for n in range(NAMES) if peer.has(id_of(news[n])) and peer.has(id_of(olds[n]))]
+    listed = each(lambda n: (peer.has(id_of(olds[n])), peer.has(id_of(news[n]))), range(NAMES))
+    assert all(map(any, listed)), listed
+    both = [n for n in range(NAMES) if all(listed[n])]
     aim(both, "both were listed")
     each(lambda n: sure(lambda: peer.remove(id_of(news[n]))), both)
+    aim(time.monotonic() < cut_at + SECONDS_BEFORE_A_HOLDER_FINISHES, "backed out before the next holder begins")
     time.sleep(10)
-    both = [n for n in both if peer.has(id_of(olds[n]))]
-    aim(both, "backed out")
+    assert all(peer.has(id_of(olds[n])) for n in both), "an old image has gone while the finisher was away"
     heal()
     victim.resume()
     time.sleep(8)

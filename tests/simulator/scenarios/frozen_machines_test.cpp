@@ -165,7 +165,7 @@ TEST(AHandoverAcrossRegions, CostsNoSecondFarClockWhileItsNewsSpreads) {
   Simulation simulation(1, {.peers = 24, .machines = 24, .regions = 3, .index = {.split_at = 1'000'000}});
   Cluster& cluster = simulation.cluster;
   simulation.require_settling();
-  publish_new_images(simulation, kImages);
+  const Picture picture = publish_new_images(simulation, kImages).front()->picture;
   simulation.world.fabric().set_links([&cluster](Address from, Address to) {
     const auto region_of = [&](Address address) { return cluster.peer_at(address)->node->dht().self().region; };
     return simulated::Link{.delay = region_of(from) == region_of(to) ? 10ms : 75ms};
@@ -185,11 +185,20 @@ TEST(AHandoverAcrossRegions, CostsNoSecondFarClockWhileItsNewsSpreads) {
     EXPECT_TRUE(simulation.world.run(proof.holds(began + 2s)));
     return asker->host.clock().now() - began;
   };
+  const auto time_of_search = [&](Peer* asker) {
+    const Time began = asker->host.clock().now();
+    const auto answer = simulation.world.run(
+        asker->node->searcher().search({.image = simulation.users.painter().with_one_descriptor_changed(picture)}));
+    EXPECT_TRUE(answer && !answer->partial() && !answer->results.empty());
+    return asker->host.clock().now() - began;
+  };
   simulation.run_for(30s);
   Peer* asker = *std::ranges::find_if(peers, [](Peer* peer) { return !peer->answers_for(index::kFirstWord); });
   for (int i = 0; i < 20; ++i) {
     time_of_lookup(asker);
   }
+  // A search also waits for its result's record to be confirmed.
+  EXPECT_LT(time_of_search(asker) / 1ms, 200);
 
   for (const transport::Method method : {dht::kNewsMethod, dht::kFetchMethod}) {
     simulation.censor.forbid({.method = method, .from = asker->host.address()});
@@ -203,11 +212,13 @@ TEST(AHandoverAcrossRegions, CostsNoSecondFarClockWhileItsNewsSpreads) {
   simulation.run_for(1s);
   ASSERT_FALSE(knows(asker));
   EXPECT_LT(time_of_lookup(asker) / 1ms, 160);
+  EXPECT_LT(time_of_search(asker) / 1ms, 220);
 
   simulation.run_for(5s);
   ASSERT_FALSE(knows(asker));
   EXPECT_GE(time_of_lookup(asker) / 1ms, 170);
   EXPECT_TRUE(knows(asker));
+  EXPECT_LT(time_of_search(asker) / 1ms, 200);
 }
 
 // Returns whether any peer was misled.
