@@ -32,3 +32,5 @@ We weighed these for requests that show a proxy, by `X-Forwarded-For` or `Via`. 
 
 **Tests.** `AbandonedWrites.*` hold up each kind of write at every step; the mutations are `abandoned-publish-sent` and `abandoned-removal-sent`. `tests/http/test_guarded_writes.py` pauses a real peer.
 The promise check again counts a write as over once its client hangs up, and now abandons removals too. With four pauses, it fails on the programs from before the fix.
+
+**Expected to fail.** `test_a_plain_write_that_a_proxy_passes_on_late_overrides_nothing`, and for the frozen machine `test_a_thawed_peer_drops_a_write_whose_limit_has_passed`.

@@ -15,3 +15,5 @@ refusal would make an overloaded network pay for the publishes that it turns awa
 **Cost.** One more round of writes for such a publish, and one entry for each range, which stays. A listing and a refusal each have a new field or kind.
 
 **Test.** `TidyingBesideALostRange.RefusesOnlyThePublishesThatNeedIt`. The mutation is `debt-bars-all`.
+
+**Expected to fail.** `TidyingBesideALostRange.RefusesNoOtherPublishAtFirstEither`.

@@ -17,3 +17,5 @@ Waiting longer does not tell the two apart, since E may be late by any time. Onl
 **Test.** `Stalls.APowerCutThatOnePeerDoesNotSurviveIsReportedAndARecoveryLosesNothing`.
 
 **Cost.** None, since nothing was changed.
+
+**Expected to fail.** `KnownStops.ALonePeerBesideAServerDoesNotReturnFromAPowerCut`, for a server beside three lone peers.

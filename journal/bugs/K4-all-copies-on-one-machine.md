@@ -23,3 +23,5 @@ Each write costs a pass over its range's members.
 
 **Tests.** `Spread.NoWriteIsSavedOnOneMachineOfThreeAndTheCountSaysSo`, `Spread.OneMachineThatMayGoOnAloneSharesItsWritesOnceTheOthersReturn`,
 `Spread.TheLastCopyOutsideOneMachineStaysThoughItsPeerIsFull`, and the simulator's checks of machines. The three tests failed without the rules on writes and resignations, and 8 of the first 20 uneven seeds failed on the earlier code.
+
+**Expected to fail.** `WithoutAFloor.NoWriteIsSavedOnOneMachineWhileTheOtherIsUp`, for a network that never had three machines.

@@ -13,3 +13,5 @@
 **Not covered.** The order still rests on calendars for a copied folder, which cannot know whether its last write reached anyone, and for a range that saves nothing within 1.5 s, where a backup is worth more than none.
 
 **Test.** `WriteAtOneHolder.IsInNoBackupIfItIsLostWithThatHolder`.
+
+**Expected to fail.** `WriteAtOneHolder.OverridesNoLaterEditWhenThatHoldersCopyIsHandedIn`.

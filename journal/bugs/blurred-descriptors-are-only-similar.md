@@ -6,4 +6,5 @@
 
 **Cause.** Not traced. The guess is the line for another print in `doubt_from`, for which many matches in place with distant descriptors are a sign. It was fitted on pictures, and no picture has shown this.
 
-**Test.** None.
+**Test.** `test_a_copy_with_every_keypoint_in_place_is_a_copy_though_its_descriptors_are_blurred` is expected to fail. It takes descriptors of uniform noise.
+With ones as sparse as SIFT's, every blurred image that a search found was a copy.

@@ -25,3 +25,5 @@ Signing the tombstone as a removal would need no field, but a sync would then ke
 **Cost.** 3 bytes in such a tombstone. A peer of 0.5.0 refuses the parameter, so each deletion there takes two requests.
 
 **Tests.** `PagesOfADocument.*`, and `test_the_pages_of_a_deleted_document_are_brought_back_and_no_scan_that_a_namesake_replaced`.
+
+**Expected to fail.** `PagesOfADocument.OneIsBroughtBackThoughItsDeletionGaveNoReason`, which deletes as 0.5.0 did.

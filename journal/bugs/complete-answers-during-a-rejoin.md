@@ -41,3 +41,5 @@ So whatever it does in the first, it does in the second:
 | The same while the peer that owes it is down again | That is the state before it returned. Keeping its flag would make all searches `partial` until an operator gave up the same disk a second time, for which there is no command. |
 | A survivor that is silent for over 12 s counts as dead | Any finite wait has this case. The command names the address, and `--rejoin` brings in all that it holds. |
 | Overruled holders acknowledge publishes until they hear of it | They have a quorum, and cannot tell a `recover` beyond a partition from none. Asking all peers before each write would let any one dead peer stop all writes. Such a publish has the usual copies, and is lost only with all of them. |
+
+**Expected to fail.** `ForcedRecovery.LeavesNoOverruledHoldersToAcknowledgeWhatOthersCannotRead`, `StalledRejoin.KeepsSearchesPartialWhileItsPeerIsDown` and `ThatBringsNothingNewHoldsUpNoRequest`.

@@ -17,3 +17,5 @@ The quorum for a restart of all stays as it is, and counts a running copy as one
 
 **Tests.** The model `voting` with four voters holds with two copies and a failing disk (189,218 states), and with one copy and one old disk (247,170). Both break without `NAMED_RUN_ENDED`.
 `Quorum.ACopyThatMayRunBesideItsVoterCountsOnlyAsAnOldDisk` failed without the fix.
+
+**Expected to fail.** `Quorum.CopiesAtTheirOriginalsAddressesDoNotGiveBothSidesOne`. It shows the two quorums, and runs no peers.

@@ -19,3 +19,5 @@ machine may run more peers than that.
 **Cost.** One `fstat` for each sync, and one every 5 s. A busy peer also looks up each of its files every 5 s, on a helper.
 
 **Tests.** `RealProcess.EndsRatherThanSyncAFileThatWasDeleted` and `EndsWhenAFileIsDeletedWhileItIsIdleButNotForItsOwnRemovals`. Both failed without the fix.
+
+**Expected to fail.** `test_a_peer_whose_segments_were_deleted_is_no_copy_from_that_moment`. It may pass, if the peers happen to look just then.

@@ -19,3 +19,5 @@ The sponsor reads them with a confirmed read. If either step fails, it admits on
 Both follow from letting a network without a quorum expel and invite. Uses from level 1 are saved at the invite's next use.
 
 **Tests.** `ASponsorThatMissedAnExpulsionDoesNotAdmitByThatInviteAgain`, `AnExpulsionEndsAnInviteAtASponsorThatIsCutOffWithAnotherHolder` and `Tickets.StayUsedUpAtASponsorOnAnOldDisk`.
+
+**Expected to fail.** `Orders.AnExpulsionAtOnceEndsAnInviteAtASponsorThatIsCutOffWithMostHolders` and `Tickets.StayUsedUpAtASponsorOnAnOldDiskThatIsCutOff` have since shown both cases that are left.

@@ -12,3 +12,5 @@
 
 **What is left.** A first form of `expel_beside_a_hand_in` gave the order in the moment between setting the copy aside and joining. Nobody knew yet that the peer owed records, so it was cut, and exited with them.
 It now goes on for the seconds in which its key still works, which no test shows. One that is off, or has more, keeps its files. The check now waits until the network lists the peer.
+
+**Expected to fail.** `Expulsions.AHolderIsSparedThoughNobodyHasHeardOfItsHandIn` shows the cut, with a holder that only declares records.

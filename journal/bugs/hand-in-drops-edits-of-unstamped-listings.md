@@ -11,3 +11,5 @@ Two statements without stamps, from different pasts, stay undecided: their versi
 It now keeps those records in a backup in the peer's folder. Letting the listing win would undo removals on a guess.
 
 **Tests.** `Unstamped.AnEditFromAnotherPastCounts`, `AHandInKeepsWhatItCannotOrderAsABackup`.
+
+**Expected to fail.** `Unstamped.TheLaterOfTwoPastsStandsInEitherOrder`, for two listings from before stamps.

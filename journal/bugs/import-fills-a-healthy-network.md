@@ -10,4 +10,4 @@
 
 **Not yet tried.** Make that check for imported plans too.
 
-**Test.** None.
+**Test.** `test_an_import_leaves_room_in_stores_that_cannot_copy_their_list` is expected to fail.

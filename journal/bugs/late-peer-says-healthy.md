@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `Teams.APeerThatStartsDuringAnOutageCountsNoDeadHolder`, which failed before. The slow count in `CopyCounter.AgreesWithAFreshCountThroughRandomChanges` follows the new rule.
+
+**Expected to fail.** `Teams.APeerThatStartsDuringAnOutageNamesTheGone`.

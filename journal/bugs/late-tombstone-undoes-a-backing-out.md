@@ -25,3 +25,5 @@ The old image's holders would have to refuse a tombstone from a deposed holder o
 Its mark would also excuse the earlier gap, which `BeginsNoTombstoneWithoutItsLease` guards.
 
 **Outcome.** Fixed: the removal [renews the old listing](../judging-tombstones.md) first, so the tombstone is too low whenever it arrives. The lease checks are gone. Both expected failures pass, and `BackingOut.*` is new.
+
+**Expected to fail.** `BackingOutOfHundreds.KeepsTheOldImagesThatAreListedThen`, for the old images past 256, and `BackingOutBesideALostRange.IsNotHeldUpByTheOldImage`.

@@ -15,3 +15,5 @@ The first holder then also looks through the range for untidy records. By readin
 **Cost.** One question for each catalogue entry of a rebuilt range's images. While any range is stuck, careful publishes of unlisted images, restores and hand-ins are `busy` in the rebuilt ones.
 
 **Tests.** `LostRecord.ACarefulPublishUndoesNoRemovalThatTheCatalogueHas` and `LostRecord.ARestoreUndoesNoRemovalThatTheCatalogueHasUnderALaterName`, which were expected to fail, and `AfterRecovery.ALostRecordDeniesNoRemovalWhileTheCataloguesHaveYetToRemindIt`.
+
+**Expected to fail.** `AfterRecovery.AnOldCopyNeverShowsAnImageThatWasRemovedUnderALaterName`, which holds up the reminders. Over paths of 50 ms alone, two seeds of three showed it.

@@ -11,3 +11,5 @@
 **Limits.** A holder that joined under 0.5.0 counts as having met all. The guard ends once no holder lists the dead: after 7 days, after an hour if over 256 peers are gone, or when all have restarted.
 
 **Tests.** `Registrars.HoldersThatCame*`.
+
+**Expected to fail.** `Registrars.ARestartOfAllDoesNotHideThatTheyAreSilent` shows the limit for a closing, and `Orders.TheStewardsAreNotChangedThoughARestartOfAllHasHiddenThoseHolders` for a change of stewards.

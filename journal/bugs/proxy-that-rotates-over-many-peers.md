@@ -12,3 +12,5 @@ More clocks alone would only have moved the bound, since the pauses use up the p
 **What remains.** A proxy that takes over 256 peers in strict turn stays `busy`.
 
 **Tests.** `tests/system/test_proxies.py`, whose proxy imitates the clocks of up to 256 peers, and one in `tests/web/test_failed_writes.py`.
+
+**Expected to fail.** `test_a_patient_write_is_saved_among_more_peers_than_clocks`.

@@ -24,3 +24,5 @@ and says to delete it. The same holds on a file system without `O_DIRECT`.
 **Tests.** `BadDisk.GivesZerosForAStretchThatStaysUnreadable` and `ThinDisk.GivesZerosForWhatIsCutFromAMappedFile` ended by SIGBUS without the fix.
 `BadDisk.EndsTheProcessIfNothingOfAFileCanBeRead` holds the other side. They need root. `RealProcess.NamesAMappedFileThatCannotBeRead` expected
 the crash of any file that is cut short, and now expects it of one that is read unchecked.
+
+**Expected to fail.** `BadDisk.GivesZerosThoughNothingOfAFileCanBeRead`.

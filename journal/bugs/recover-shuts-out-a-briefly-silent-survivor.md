@@ -22,3 +22,5 @@ The command prints how many peers took part, and the addresses at which nobody a
 **Cost.** A recovery takes about 12 s instead of 6 if a dead peer is still listed as live, and heartbeats have not shown its silence. A peer that is silent for longer still counts as dead.
 
 **Test.** `BrieflySilentSurvivor.IsNotShutOut`.
+
+**Expected to fail.** `ForcedRecovery.TakesInASurvivorThatIsSilentForHalfAMinute`.

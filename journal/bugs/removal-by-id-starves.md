@@ -11,3 +11,5 @@
 **Cost.** In such a race the publisher's other writes to that image or name wait for some of the remover's round trips. It needs level 2.
 
 **Tests.** `OverlappingWrites.ADistantRemovalGetsPastWritesThatNeverPause` and `test_a_removal_by_name_ends_beside_two_images_that_take_turns`.
+
+**Expected to fail.** `OverlappingWrites.PublishesGetPastRemovalsThatNeverPause`, for the other way round: distant publishes are `busy` beside near clients that keep removing the image.

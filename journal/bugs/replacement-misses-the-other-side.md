@@ -13,3 +13,5 @@ Or one side edits the old listing, and the other later replaces it. The new imag
 The edited listing would have to be kept until then, although a tombstone has ended it, since hand-ins come in any order. We did not build that.
 
 **Test.** `Forks.AReplacementTakesOverAnEarlierEditOfTheOtherSide` is expected to fail.
+
+**Expected to fail.** `Forks.AReplacementEndsAnEarlierImageThatOnlyTheOtherSideHas`, for the name that keeps both images.

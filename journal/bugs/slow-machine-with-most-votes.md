@@ -23,3 +23,5 @@ It can also decide alone: in `--seed 720005 --uneven --peers 5`, the three small
 **Fix.** [Five voters](../five-voters.md), two of them on the large machine.
 
 **Test.** `LargeMachine.*`, of which two fail without it.
+
+**Expected to fail.** `KnownStops.TheMachineWithMostPeersGetsABadLineBesideTwoLonePeers`.

@@ -15,3 +15,5 @@ After `recover`, searches and `GET` returned 30 to 41 images whose removal the c
 **Cost.** Reads wait for that check. An image that lacks a removal is `busy` until a third peer has joined, even if it has other listings.
 
 **Test.** `AfterRecovery.TwoSurvivorsShowWhatTheyHaveExceptWhatTheirCatalogueHasRemoved`.
+
+**Expected to fail.** `RecoveryByTwo.EndsWithCompleteSearches`, since rebuilt ranges stay `partial` while fewer than three peers run.

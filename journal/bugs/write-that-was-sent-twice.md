@@ -21,3 +21,5 @@ The fix also made an outage read as "another copy may be under way". Silence now
 **Cost.** About 100 bytes for each write, for at most 65,536. One more round trip behind a proxy, and for a client that has seen its peer restart.
 
 **Test.** `test_a_write_that_a_proxy_has_repeated_at_once_overrides_nothing`.
+
+**Expected to fail.** `test_a_write_that_an_unannounced_balancer_has_repeated_overrides_nothing`.

@@ -12,6 +12,7 @@ from contextlib import closing
 import numpy as np
 import pytest
 from proxy import BUSY, Request, proxying
+from system.marks import open_bug
 
 from local_network import PROGRAM, mosaic, running_network
 from mosaic_client import Busy, Client, MosaicError, Removal
@@ -114,6 +115,27 @@ def test_a_write_that_a_proxy_has_repeated_at_once_overrides_nothing(network, cl
     client.publish(descriptors, title="Later")
     assert held[0].send_to(first)[0] == 503
     assert [listing.title for listing in client.get(image_id)] == ["Later"]
+
+
+@open_bug("write-that-was-sent-twice")
+def test_a_write_that_an_unannounced_balancer_has_repeated_overrides_nothing(network, client, new_descriptors):
+    first, second = network.peers[:2]
+    held = []
+
+    def fail_over(request):
+        if request.is_write() and not held:
+            held.append(request)
+        return request.send_to(second if held else first)
+
+    # A client notices the repeat if its answer happens to be slow.
+    for _ in range(5):
+        held.clear()
+        image_id = client.publish(new_descriptors())
+        with proxying(fail_over) as url:
+            Client(url, first.token).edit(image_id, title="Earlier")
+        client.edit(image_id, title="Later")
+        held[0].send_to(first)
+        assert [listing.title for listing in client.get(image_id)] == ["Later"]
 
 
 def test_an_outage_behind_a_proxy_is_not_blamed_on_a_second_copy():

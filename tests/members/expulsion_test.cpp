@@ -1,5 +1,6 @@
 #include "dht/config.h"
 #include "tests/members/community.h"
+#include "tests/open_bug.h"
 
 namespace mosaic::members {
 namespace {
@@ -327,6 +328,16 @@ TEST_F(Expulsions, AHolderIsSparedWhileItHandsInRecords) {
   directory.declare_owing_records(false);
   world.run_for(10s);
   EXPECT_FALSE(is_in(peers[6]));
+}
+
+TEST_F(Expulsions, AHolderIsSparedThoughNobodyHasHeardOfItsHandIn) {
+  found(7, 1);
+  const Order order = draft(peers[0], only(peers[6]));
+  cut_off({6});
+  peers[6].node->dht().directory().declare_owing_records(true);
+  give(peers[0], order);
+  world.run_for(10s);
+  expect_open_bug("expulsion-ends-a-hand-in", is_in(peers[6]));
 }
 
 TEST_F(Expulsions, AllEndWithOneKeyAfterAClosingIsRevoked) {

@@ -3,6 +3,7 @@
 #include "dht/routing.pb.h"
 #include "search/forks/notices.h"
 #include "tests/members/community.h"
+#include "tests/open_bug.h"
 
 namespace mosaic::members {
 namespace {
@@ -43,6 +44,21 @@ TEST_F(Tickets, StayUsedUpAtASponsorOnAnOldDisk) {
   const auto outcome = world.run(redeem_for(add(), ticket));
   ASSERT_FALSE(outcome);
   EXPECT_PRED_FORMAT2(IsSubstring, "used up", outcome.failure().message);
+}
+
+TEST_F(Tickets, StayUsedUpAtASponsorOnAnOldDiskThatIsCutOff) {
+  found(4);
+  const Ticket ticket = ticket_from(peers[0], {.uses = 1});
+  const auto old_disk = peers[0].host.disk().snapshot();
+  ASSERT_TRUE(world.run(redeem_for(add(), ticket)));
+  cut_power(peers[0]);
+  peers[0].host.disk().restore(old_disk);
+  start(peers[0]);
+  world.run_for(1min);
+  std::ranges::for_each(peers.begin() + 1, peers.begin() + 4, cut_power);
+  world.run_for(1min);
+  expect_open_bug("expelled-returns-through-a-waking-sponsor", !world.run(redeem_for(add(), ticket)));
+  EXPECT_FALSE(world.run(redeem_for(add(), ticket)));
 }
 
 TEST_F(Tickets, ANetworkThatSavesNothingStillAdmitsByOneInvite) {

@@ -1,4 +1,7 @@
+#include <ranges>
+
 #include "tests/members/community.h"
+#include "tests/open_bug.h"
 
 namespace mosaic::members {
 namespace {
@@ -46,6 +49,19 @@ TEST_F(Orders, AnExpulsionEndsAnInviteAtASponsorThatIsCutOffWithAnotherHolder) {
   EXPECT_FALSE(world.run(redeem_for(returner, ticket)));
 }
 
+TEST_F(Orders, AnExpulsionAtOnceEndsAnInviteAtASponsorThatIsCutOffWithMostHolders) {
+  found(7);
+  const Ticket ticket = ticket_from(peers[0], {.role = Role::search, .uses = 5});
+  Peer& expelled = join(ticket);
+  settle();
+  Peer& returner = add();
+  cut_off({0, 1, 2, 3, 8});
+  Expellees expellees = only(expelled);
+  expellees.at_once = expellees.drops_unknown = true;
+  expel(peers[4], expellees);
+  expect_open_bug("expelled-returns-through-a-waking-sponsor", !world.run(redeem_for(returner, ticket)));
+}
+
 TEST_F(Orders, TheStewardsAreNotChangedWhileSilentHoldersCouldHaveAcknowledgedOne) {
   found(9);
   cut_off({6, 7, 8});
@@ -61,6 +77,22 @@ TEST_F(Orders, TheStewardsAreNotChangedWhileSilentHoldersCouldHaveAcknowledgedOn
   world.run_for(2min);
   EXPECT_EQ(change(), "");
   EXPECT_EQ(peers[0].ledger().blocks().images.size(), 1);
+}
+
+TEST_F(Orders, TheStewardsAreNotChangedThoughARestartOfAllHasHiddenThoseHolders) {
+  found(12);
+  cut_off({9, 10, 11});
+  give(peers[9], block_at(peers[9]));
+  std::ranges::for_each(peers | std::views::drop(9), cut_power);
+  world.run_for(3min);
+  const auto change = [this] {
+    return submit(peers[0], signed_by(naming_stewards(peers[0].ledger(), key_number(2)), {steward, key_number(2)}));
+  };
+  ASSERT_PRED_FORMAT2(IsSubstring, "3 holders do not answer", change());
+  std::ranges::for_each(peers | std::views::take(9), cut_power);
+  std::ranges::for_each(peers | std::views::take(9), [this](Peer& peer) { start(peer); });
+  world.run_for(2min);
+  expect_open_bug("new-holder-hides-silent-registrars", !change().empty());
 }
 
 TEST_F(Orders, ABlockThatALaterLiftingUndoesIsRefused) {

@@ -1,4 +1,5 @@
 #include "tests/members/community.h"
+#include "tests/open_bug.h"
 
 namespace mosaic::members {
 namespace {
@@ -91,6 +92,25 @@ TEST_F(Registrars, HoldersThatCameAfterTheyFellSilentDoNotStandInForThem) {
     ASSERT_FALSE(closing) << (asked == other ? "at an old holder" : "at a new one");
     EXPECT_PRED_FORMAT2(IsSubstring, "known only to holders that do not answer", closing.failure().message);
   }
+}
+
+TEST_F(Registrars, ARestartOfAllDoesNotHideThatTheyAreSilent) {
+  for (const size_t number : found_with_a_client()) {
+    cut_power(peers[number]);
+  }
+  const CardId card = peers.back().papers->lasting_card().id();
+  cut_power(peers.back());
+  world.run_for(3min);
+  ASSERT_FALSE(world.run(other->duties->draft({})));
+  for (Peer& peer : peers) {
+    if (peer.node) {
+      cut_power(peer);
+      start(peer);
+    }
+  }
+  world.run_for(2min);
+  const bool is_closed = world.run(other->duties->draft({})) && submit(*other, draft(*other, {})).empty();
+  expect_open_bug("new-holder-hides-silent-registrars", !is_closed || other->ledger().keeps(card));
 }
 
 TEST_F(Registrars, HoldersThatCameBeforeTheyFellSilentStandInForThem) {

@@ -12,6 +12,7 @@
 #include <csignal>
 
 #include "runtime/real/folder_disk.h"
+#include "tests/open_bug.h"
 #include "tests/runtime/real_process.h"
 
 namespace {
@@ -237,6 +238,17 @@ TEST_F(BadDisk, GivesZerosForAStretchThatStaysUnreadable) {
 TEST_F(BadDisk, EndsTheProcessIfNothingOfAFileCanBeRead) {
   const std::shared_ptr<const MappedFile> list = list_that_is_readable_for(0);
   EXPECT_EXIT(std::exit(list->bytes().back()), testing::KilledBySignal(SIGBUS), "cannot read /.*/data/list: ");
+}
+
+TEST_F(BadDisk, GivesZerosThoughNothingOfAFileCanBeRead) {
+  const std::shared_ptr<const MappedFile> list = list_that_is_readable_for(0);
+  bool has_survived = false;
+  const auto note_the_end = [&](int status) {
+    has_survived = testing::ExitedWithCode(0)(status);
+    return has_survived || testing::KilledBySignal(SIGBUS)(status);
+  };
+  EXPECT_EXIT(std::exit(list->bytes().back()), note_the_end, "");
+  expect_open_bug("read-error-ends-every-start", has_survived);
 }
 
 TEST_F(ThinDisk, GivesZerosForWhatIsCutFromAMappedFile) {

@@ -9,7 +9,7 @@ import pytest
 
 from mosaic_client import Client
 
-from .images import clustered, descriptors, one_changed
+from .images import clustered, descriptors, features, one_changed
 from .marks import open_bug, require, takes_minutes
 from .peers import TOKEN, calm_down, command, complete, is_calm, patiently, statuses, stop, sure, wait_until_ready
 from .pictures import detailed, encoded
@@ -168,6 +168,16 @@ def test_an_image_with_the_rest_of_a_bare_query_leaves_four_copies_their_verdict
     require(ids == copies(), "they are no copies even when alone")
     peers[0].save(np.concatenate([query[200:], descriptors(3, 200)]))
     assert ids <= copies()
+
+
+@open_bug("blurred-descriptors-are-only-similar")
+def test_a_copy_with_every_keypoint_in_place_is_a_copy_though_its_descriptors_are_blurred(site):
+    peer, *_ = site.found(3)
+    query = np.random.default_rng(1).integers(0, 60, (300, 128), np.uint8)
+    copy = peer.save(features(blurred(query, 10, 1)))
+    [result] = complete(lambda: peer.search(features(query)))["results"]
+    require(result["id"] == copy and result["matched_descriptors"] > 270, result)
+    assert result["match"] == "copy"
 
 
 def save_sharers(peer, part, count, seed):

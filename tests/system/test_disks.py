@@ -16,7 +16,7 @@ from local_network import PROGRAM, wait_for
 
 from .faults import on_own_disks, shell
 from .images import clustered, descriptors, features, one_changed
-from .marks import needs_prompt_cores, require, takes_minutes
+from .marks import needs_prompt_cores, open_bug, require, takes_minutes
 from .peers import Peer, calm_down, found, is_calm, kill, patiently, ranges, settle, start, stop, sure
 from .timing import each, meanwhile, steadily, timed, until
 
@@ -86,6 +86,23 @@ def test_a_peer_whose_folder_was_deleted_is_no_copy(site):
         assert all(any(part_of_id in file.read_bytes() for file in peer.data.glob("store-*")) for peer in peers)
     else:
         assert peers[0].health() != "healthy"
+
+
+@open_bug("deleted-data-folder-counts-as-a-copy", sometimes=True)
+def test_a_peer_whose_segments_were_deleted_is_no_copy_from_that_moment(site):
+    asked, *others = peers = site.found(5)
+    ids = asked.save_numbered(range(20))
+    # A restart puts the entries into segments.
+    for peer in others:
+        peer.stop()
+        peer.start()
+        settle(peers)
+    segments = [file for peer in others for file in peer.data.glob("store-*") if file.suffix != ".log"]
+    require(segments, "segments")
+    for file in segments:
+        file.unlink()
+    audits = each(lambda image_id: asked.get(image_id, "/audit", deadline_ms=2000), ids.values(), 20)
+    assert not any(audit.status == 200 and audit.body["min_copies"] > 1 for audit in audits)
 
 
 @takes_minutes(1)

@@ -9,17 +9,21 @@ from functools import partial
 from pathlib import Path
 
 import pytest
+from end_to_end.proxy import Request
 
 from .faults import drop, heal, shell
 from .images import descriptors, near_copy
-from .marks import require
-from .peers import found, settle
-from .timing import together
+from .marks import open_bug, require, takes_minutes
+from .peers import TOKEN, found, settle
+from .timing import together, until
 
 
 @contextmanager
 def frozen_with_its_clock(site, frozen, peers):
-    """The peer stays paused and cut off afterwards, and its clock will leave out the 10 s that have passed."""
+    """The peer stays paused and cut off afterwards, and its clock will leave out the 10 s or more that have passed.
+
+    Yields its last `Mosaic-Clock`.
+    """
     lost, library = site.folder / "lost", site.folder / "clock.so"
     lost.write_bytes(bytes(8))
     shell(f"gcc -shared -fPIC {Path(__file__).with_name('frozen_clock.c')} -o {library}")
@@ -30,13 +34,14 @@ def frozen_with_its_clock(site, frozen, peers):
     settle(peers)
     time.sleep(1)
 
+    clock = Request("GET", "/v1/status", {}, b"").send_to(frozen)[2]
     frozen.pause()
     began = time.monotonic()
     # A frozen machine receives nothing.
     for other in peers:
         if other is not frozen:
             drop(other, frozen)
-    yield
+    yield clock
     time.sleep(max(0, began + 10 - time.monotonic()))
     with lost.open("r+b") as file:
         file.write(struct.pack("<q", int(time.monotonic() - began)))
@@ -69,6 +74,22 @@ def test_a_thawed_holder_does_not_hide_a_new_image_that_is_only_similar(site):
     assert [
         image for image, answer in zip(new, answers, strict=True) if answer.is_complete and image not in answer.ids
     ] == []
+
+
+@open_bug("K1-late-write-overrides")
+@takes_minutes(1)
+def test_a_thawed_peer_drops_a_write_whose_limit_has_passed(site):
+    other, *_, frozen = peers = site.found(4)
+    kept, seconds = other.save(descriptors(1), name="kept"), 30
+    with frozen_with_its_clock(site, frozen, peers) as clock:
+        time.sleep(seconds + 1)
+        other.save(descriptors(1), name="kept", title="Later")
+    frozen.resume()
+    heal()
+    run, ms = clock.split(".")
+    headers = {"Authorization": f"Bearer {TOKEN}", "Mosaic-Not-After": f"{run}.{int(ms) + 1000 * seconds}"}
+    until(lambda: Request("DELETE", f"/v1/images/{kept}", headers, b"").send_to(frozen)[0] != 503, seconds)
+    assert other.has(kept)
 
 
 # Whole machines are frozen with their clocks. They thaw together, and ask each other before they hear of the rest.

@@ -12,7 +12,7 @@ from local_network import wait_for
 from .clocks import Clocks
 from .faults import drop, heal, on_own_disks
 from .images import clustered, descriptors
-from .marks import require, takes_minutes
+from .marks import open_bug, require, takes_minutes
 from .peers import found, join, kill, ranges, running, settle, start, statuses, stop, sure
 from .test_disks import fill
 from .timing import each, meanwhile, until
@@ -299,3 +299,19 @@ def test_a_peer_can_leave_beside_full_machines(site):
     time.sleep(50)
     answer = peers[-1].leave(60)
     assert answer.status == 200, answer
+
+
+@open_bug("import-fills-a-healthy-network")
+@takes_minutes(1)
+def test_an_import_leaves_room_in_stores_that_cannot_copy_their_list(site):
+    peer, *_ = peers = site.found(4, "--max-disk", "20MB", "--freeze-vocabulary")
+    saved = 0
+    while peer.status()["stored"]["room_bytes"] > 2_000_000:
+        saved += len(each(lambda n: peer.save(clustered(n)), range(saved, saved + 4)))
+
+    def is_one_full():
+        return any(status["stored"]["room_bytes"] == 0 for status in statuses(peers))
+
+    require(until(lambda: not is_one_full(), 30), "room")
+    peer.call("POST", "/v1/vocabulary", file_of([stripe(FIRST_WORD, 4)]), deadline_ms=5000)
+    assert not until(is_one_full, 60)

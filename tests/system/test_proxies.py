@@ -5,7 +5,7 @@ import socket
 import subprocess
 import sys
 import threading
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
@@ -18,7 +18,7 @@ from mosaic_client import Busy, Client, MosaicError
 
 from .faults import shell
 from .images import descriptors
-from .marks import require, takes_minutes
+from .marks import open_bug, require, takes_minutes
 from .peers import TOKEN, command, sure
 from .pictures import encoded, picture, save
 
@@ -240,3 +240,11 @@ def test_more_peers_than_clocks_are_busy(site):
     with proxying(in_rotation(peer, 300)) as url, pytest.raises(Busy):
         Client(url, TOKEN, patience_s=0).publish(descriptors(1), name="a")
     assert not peer.catalogue()
+
+
+@open_bug("proxy-that-rotates-over-many-peers")
+def test_a_patient_write_is_saved_among_more_peers_than_clocks(site):
+    peer, *_ = site.found(3)
+    with proxying(in_rotation(peer, 300)) as url, suppress(Busy):
+        Client(url, TOKEN, patience_s=10).publish(descriptors(1), name="a")
+    assert peer.catalogue()

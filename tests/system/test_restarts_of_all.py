@@ -8,9 +8,9 @@ import pytest
 
 from local_network import wait_for
 
-from .faults import on_own_disks
+from .faults import cut, on_own_disks
 from .images import descriptors
-from .marks import require, takes_minutes
+from .marks import open_bug, require, takes_minutes
 from .peers import command, found, join, kill, ranges, settle, start, stop, succeeded, wait_until_ready
 from .timing import until
 
@@ -65,6 +65,19 @@ def test_a_copy_of_a_running_folder_says_so_and_stops(site, kind, starts_first):
     assert f"is running at {peers[0].address}" in copy.log()
     settle(peers)
     assert peers[0].sure_tally(saved) == {"found": 30}
+
+
+@open_bug("copied-folder-never-stops")
+@takes_minutes(1)
+def test_a_copy_that_cannot_reach_its_original_stops_too(site):
+    *_, original = site.found(7)
+    copy = site.new_peer()
+    original.stop()
+    shutil.copytree(original.data, copy.data)
+    wait_until_ready([original.start()])
+    cut(original, copy)
+    require(until(copy.start().status, 60), "the copy starts")
+    assert until(lambda: not (copy.is_running() and original.is_running()), 30)
 
 
 @takes_minutes(1)

@@ -1,12 +1,11 @@
 // Faults after which the network stays busy, as docs/known-issues.md says. Service is each test's expected failure.
 // The way out must work, and lose nothing.
-#include <gtest/gtest-spi.h>
-
 #include <ranges>
 
 #include "dht/consensus/lineage.h"
 #include "tests/dht/replication/machines.h"
 #include "tests/dht/replication/regions.h"
+#include "tests/open_bug.h"
 
 namespace mosaic::dht::testing {
 namespace {
@@ -23,7 +22,39 @@ bool reads_everything(TestNetwork& network, TestPeer& asker) {
   });
 }
 
-void expect_open_bug(bool is_served) { EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served), "is_served"); }
+bool saves_everywhere(TestNetwork& network, TestPeer& through) {
+  return std::ranges::all_of(std::views::iota(uint64_t{0}, uint64_t{512}),
+                             [&](uint64_t part) { return network.put(through, Key{part << 55}, "anywhere"); });
+}
+
+void stop_cleanly(TestNetwork& network, TestPeer& peer) {
+  network.world.run(peer.dht().stop());
+  peer.kill();
+}
+
+// Returns the last so many, which are part-time.
+Peers found_with_laptops(TestNetwork& network, std::vector<std::string> labels, size_t count) {
+  for (size_t laptop = 0; laptop < count; ++laptop) {
+    labels.push_back("laptop " + std::to_string(laptop));
+  }
+  Peers laptops;
+  for (const std::string& label : labels) {
+    TestPeer& peer = network.add_on(label, network.peers.empty() ? labels.size() : 0);
+    if (label.starts_with("laptop")) {
+      peer.options.is_part_time = [] { return true; };
+      peer.options.founding_peers = network.peers.size() == 1 ? labels.size() : 0;
+      peer.kill();
+      peer.start();
+      peer.options.founding_peers = 0;
+      laptops.push_back(&peer);
+    }
+  }
+  network.settle();
+  network.put_many(200);
+  // A badly placed range looks for a better place once a minute.
+  network.world.run_for(75s);
+  return laptops;
+}
 
 void expect_full_service(TestNetwork& network) {
   network.settle(120s);
@@ -31,7 +62,6 @@ void expect_full_service(TestNetwork& network) {
   network.expect_nothing_lost();
 }
 
-// See journal/rescue.md.
 TEST(KnownStops, TwoHoldersDieAndTheOtherTwoCrashASecondLater) {
   TestNetwork network(12);
   const Peers holders = network.holders(kKey);
@@ -46,26 +76,24 @@ TEST(KnownStops, TwoHoldersDieAndTheOtherTwoCrashASecondLater) {
     holder->start();
   }
   network.world.run_for(2min);
-  expect_open_bug(reads_everything(network, asker));
+  expect_open_bug("two-holders-die-and-two-crash", reads_everything(network, asker));
 
   ASSERT_EQ(network.world.run(asker.dht().force_recovery()).failure, std::nullopt);
   expect_full_service(network);
 }
 
-// See journal/five-voters.md.
 TEST(KnownStops, AllThreeLonePeersBesideAServerFailAtOnce) {
   TestNetwork network(machines("BCDAAAAAAAA"));
   network.put_many(100);
   const auto lone_peers = network.peers | std::views::take(3);
   std::ranges::for_each(lone_peers, &TestPeer::kill);
   network.world.run_for(2min);
-  expect_open_bug(reads_everything(network, network.peers.back()));
+  expect_open_bug("three-of-five-voters-fail-together", reads_everything(network, network.peers.back()));
 
   std::ranges::for_each(lone_peers, &TestPeer::start);
   expect_full_service(network);
 }
 
-// See journal/five-voters.md.
 TEST(KnownStops, TwoOfThreeLonePeersFailTogetherWithOneOfTheServers) {
   TestNetwork network(machines("BCDAAAAAAAA"));
   network.put_many(100);
@@ -76,13 +104,12 @@ TEST(KnownStops, TwoOfThreeLonePeersFailTogetherWithOneOfTheServers) {
   const Peers failed = {&network.peers[1], &network.peers[2], *on_server};
   std::ranges::for_each(failed, &TestPeer::kill);
   network.world.run_for(2min);
-  expect_open_bug(reads_everything(network, network.peers[0]));
+  expect_open_bug("three-of-five-voters-fail-together", reads_everything(network, network.peers[0]));
 
   std::ranges::for_each(failed, &TestPeer::start);
   expect_full_service(network);
 }
 
-// See journal/bugs/old-disk-among-strangers.md.
 TEST(KnownStops, TwoOfSevenReturnOnDisksFromBeforeTheOthersJoinedAndAThirdStaysOff) {
   TestNetwork network(4);
   network.put_many(50);
@@ -106,13 +133,12 @@ TEST(KnownStops, TwoOfSevenReturnOnDisksFromBeforeTheOthersJoinedAndAThirdStaysO
   founders[0]->disk = old_disks[0];
   founders[1]->disk = old_disks[1];
   std::ranges::for_each(seven | std::views::take(6), &TestPeer::start);
-  expect_open_bug(network.put(*seven[2], Lineage::kAnchor, "without the operator", 2min));
+  expect_open_bug("old-disk-among-strangers", network.put(*seven[2], Lineage::kAnchor, "without the operator", 2min));
 
   ASSERT_EQ(network.world.run(seven[2]->dht().force_recovery()).failure, std::nullopt);
   expect_full_service(network);
 }
 
-// See journal/stalls-and-regions.md.
 TEST(KnownStops, DisksStallAsARegionIsLost) {
   TestNetwork network(0);
   add_in_regions(network, repeated("abc", 5));
@@ -124,9 +150,218 @@ TEST(KnownStops, DisksStallAsARegionIsLost) {
   }
   network.peers[1].host.disk().set_stalled(true);
   network.world.run_for(1min);
-  expect_open_bug(reads_everything(network, network.peers[2]));
+  expect_open_bug("K20-slow-syncs-and-one-death", reads_everything(network, network.peers[2]));
 
   network.peers[1].host.disk().set_stalled(false);
+  expect_full_service(network);
+}
+
+TEST(KnownStops, ALonePeerBesideAServerDoesNotReturnFromAPowerCut) {
+  TestNetwork network(machines("BCDAAAAAAAA"));
+  network.put_many(100);
+  std::ranges::for_each(network.peers, &TestPeer::kill);
+  std::ranges::for_each(network.peers | std::views::drop(1), &TestPeer::start);
+  network.world.run_for(2min);
+  expect_open_bug("K19-power-cut-and-one-death", reads_everything(network, network.peers[1]));
+
+  ASSERT_EQ(network.world.run(network.peers[1].dht().force_recovery()).failure, std::nullopt);
+  expect_full_service(network);
+}
+
+TEST(KnownStops, ThreeLonePeersFailBesideAServerAndALaptop) {
+  TestNetwork network(machines("BCDAAAA"));
+  restart_as_part_time(network.add_on("laptop"));
+  network.put_many(200);
+  network.world.run_for(75s);
+  const auto lone_peers = network.peers | std::views::take(3);
+  std::ranges::for_each(lone_peers, &TestPeer::kill);
+  network.world.run_for(2min);
+  expect_open_bug("three-of-five-voters-fail-together", reads_everything(network, network.peers[3]));
+
+  std::ranges::for_each(lone_peers, &TestPeer::start);
+  expect_full_service(network);
+}
+
+TEST(KnownStops, NightFallsOnFourServersAndSixtyLaptops) {
+  TestNetwork network(0);
+  const Peers laptops = found_with_laptops(network, machines("ABCD"), 60);
+  std::ranges::for_each(laptops, &TestPeer::kill);
+  network.world.run_for(70s);
+  expect_open_bug("ranges-see-only-their-neighbours", reads_everything(network, network.peers[0]));
+
+  std::ranges::for_each(laptops, &TestPeer::start);
+  expect_full_service(network);
+}
+
+TEST(KnownStops, TheLargeMachineIsLostBesideFourServersAndFiftyLaptops) {
+  constexpr size_t kOnLargeMachine = 40;
+  TestNetwork network(0);
+  found_with_laptops(network, machines("BCDE" + std::string(kOnLargeMachine, 'A')), 50);
+  const auto lost = network.peers | std::views::drop(4) | std::views::take(kOnLargeMachine);
+  std::ranges::for_each(lost, &TestPeer::kill);
+  network.world.run_for(70s);
+  expect_open_bug("ranges-see-only-their-neighbours", reads_everything(network, network.peers[0]));
+
+  std::ranges::for_each(lost, &TestPeer::start);
+  expect_full_service(network);
+}
+
+TEST(KnownStops, AMachineWithRoomJoinsALargeOneAndManyFullPeers) {
+  constexpr size_t kLonePeers = 24;
+  TestNetwork network(machines("abcdefghijklmnopqrstuvwx" + std::string(70, 'A')));
+  network.put_many(100);
+  const auto set_full = [&](bool is_full) {
+    for (TestPeer& peer : network.peers | std::views::take(kLonePeers)) {
+      peer.running->store.full = is_full;
+    }
+  };
+  set_full(true);
+  ASSERT_FALSE(saves_everywhere(network, network.peers.back()));
+  TestPeer& added = network.add_on("B");
+  network.world.run_for(2min);
+  expect_open_bug("ranges-see-only-their-neighbours", saves_everywhere(network, added));
+
+  set_full(false);
+  expect_full_service(network);
+}
+
+TEST(KnownStops, TheLastHolderIsALaptopWithoutAVote) {
+  TestNetwork network(0);
+  const Peers laptops = found_with_laptops(network, {}, 4);
+  Peers servers;
+  for (const std::string& machine : machines("ABCD")) {
+    servers.push_back(&network.add_on(machine));
+    servers.back()->running->store.nearly_full = true;
+  }
+  network.world.run_for(2min);
+  ASSERT_TRUE(saves_everywhere(network, *servers[0]));
+  std::ranges::for_each(laptops | std::views::take(3), &TestPeer::kill);
+  for (TestPeer* server : servers) {
+    server->running->store.nearly_full = false;
+  }
+  network.world.run_for(3min);
+  expect_open_bug("last-holder-has-no-vote", saves_everywhere(network, *servers[0]));
+
+  std::ranges::for_each(laptops | std::views::take(3), &TestPeer::start);
+  expect_full_service(network);
+}
+
+// Of seven peers, two stop cleanly as two others die. Returns whether the five serve again.
+bool serve_after_clean_starts(int starts) {
+  TestNetwork network(7);
+  network.put_many(100);
+  TestPeer& first = network.peers[3];
+  TestPeer& second = network.peers[4];
+  std::ranges::for_each(network.peers | std::views::drop(5), &TestPeer::kill);
+  stop_cleanly(network, second);
+  while (starts-- > 0) {
+    stop_cleanly(network, first);
+    first.start();
+    network.world.run_for(4s);
+  }
+  second.start();
+  network.world.run_for(2min);
+  const bool is_served = reads_everything(network, network.peers[0]);
+
+  std::ranges::for_each(network.peers | std::views::drop(5), &TestPeer::start);
+  expect_full_service(network);
+  return is_served;
+}
+
+TEST(KnownStops, APeerRestartsCleanlyTwiceWithoutAQuorum) {
+  EXPECT_TRUE(serve_after_clean_starts(1));
+  expect_open_bug("clean-stop-is-forgotten", serve_after_clean_starts(2));
+}
+
+// One holder stops cleanly as two die, and returns after the last has died too. Returns whether its copy is served.
+bool serves_after_a_clean_stop_of(Duration absence) {
+  TestNetwork network(11);
+  const Peers holders = network.holders(kKey);
+  TestPeer& asker = network.stranger_to(kKey);
+  EXPECT_TRUE(network.put(asker, kKey, "saved"));
+  const auto set_others_full = [&](bool is_full) {
+    for (TestPeer* peer : network.live()) {
+      peer->running->store.full = is_full && !peer->stores(kKey);
+    }
+  };
+  set_others_full(true);
+  holders[0]->kill();
+  holders[1]->kill();
+  stop_cleanly(network, *holders[2]);
+  network.world.run_for(absence);
+  holders[3]->kill();
+  set_others_full(false);
+  holders[2]->start();
+  network.world.run_for(2min);
+  const bool is_served = reads_everything(network, asker);
+
+  EXPECT_EQ(network.world.run(asker.dht().force_recovery()).failure, std::nullopt);
+  expect_full_service(network);
+  return is_served;
+}
+
+TEST(KnownStops, TheLastCopyReturnsFromACleanStopWithoutItsVote) {
+  EXPECT_TRUE(serves_after_a_clean_stop_of(12s));
+  expect_open_bug("clean-stop-is-forgotten", serves_after_a_clean_stop_of(60s));
+}
+
+TEST(KnownStops, ThreePeersRestartAndOneCannotSync) {
+  TestNetwork network(3);
+  network.put_many(100);
+  std::ranges::for_each(network.peers, &TestPeer::kill);
+  std::ranges::for_each(network.peers, &TestPeer::start);
+  MemoryStore& store = network.peers[2].running->store;
+  store.full = store.fails_syncs = true;
+  network.world.run_for(2min);
+  expect_open_bug("full-disk-among-three-stops-searches", reads_everything(network, network.peers[0]));
+
+  store.full = store.fails_syncs = false;
+  network.world.run_for(15s);
+  network.put_many(20);
+  network.expect_nothing_lost();
+}
+
+// Of a range with three holders, in a network without room. Returns whether the range takes a deletion afterwards.
+bool deletes_after_a_holders_absence(Duration absence) {
+  TestNetwork network(11);
+  const Peers holders = network.holders(kKey);
+  TestPeer& asker = network.stranger_to(kKey);
+  EXPECT_TRUE(network.put(asker, kKey, "saved"));
+  const auto fill_all = [&] {
+    for (TestPeer* peer : network.live()) {
+      peer->running->store.full = peer->running->store.takes_deletions = true;
+    }
+  };
+  fill_all();
+  holders[0]->kill();
+  network.world.run_for(1min);
+  EXPECT_TRUE(network.put(asker, kKey, ""));
+  stop_cleanly(network, *holders[1]);
+  network.world.run_for(absence);
+  holders[1]->start();
+  fill_all();
+  return network.put(asker, kKey, "", 2min);
+}
+
+TEST(KnownStops, AHolderOfAFullNetworkIsOffForAMinute) {
+  EXPECT_TRUE(deletes_after_a_holders_absence(1s));
+  expect_open_bug("full-holder-is-not-taken-back", deletes_after_a_holders_absence(1min));
+}
+
+TEST(KnownStops, TheMachineWithMostPeersGetsABadLineBesideTwoLonePeers) {
+  TestNetwork network(machines("BCAAAAAAAA"));
+  network.put_many(100);
+  const auto set_lines = [&](simulated::Line::Quality quality) {
+    for (TestPeer& peer : network.peers | std::views::drop(2)) {
+      peer.host.line().set_quality(quality);
+    }
+  };
+  set_lines({.mtu = 700});
+  network.world.run_for(1min);
+  expect_open_bug("slow-machine-with-most-votes", network.put(network.peers[0], kKey, std::string(2000, '.'), 1min));
+
+  set_lines({});
+  network.saved.erase(kKey);
   expect_full_service(network);
 }
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "dht/placement/config_draft.h"
+#include "tests/open_bug.h"
 
 namespace mosaic::dht {
 namespace {
@@ -98,6 +99,12 @@ TEST(Quorum, ACopyThatMayRunBesideItsVoterCountsOnlyAsAnOldDisk) {
   EXPECT_TRUE(
       founded(4).is_settled_by(Assents{{peer(1)}, {peer(2)}, {.voter = copy_of(3), .heir_of = Incarnation{3}}}));
   EXPECT_TRUE(is_quorum(founded(4), {copy_of(1), copy_of(2), copy_of(3), copy_of(4)}));
+}
+
+TEST(Quorum, CopiesAtTheirOriginalsAddressesDoNotGiveBothSidesOne) {
+  const bool both_have_one = is_quorum(founded(4), {peer(1), peer(2), restarted(4)}) &&
+                             is_quorum(founded(4), {peer(3), peer(4), restarted(2)});
+  expect_open_bug("copied-folders-vote-on-both-sides", !both_have_one);
 }
 
 TEST(Quorum, StrangersAtOldAddressesCannotMakeOne) {

@@ -8,6 +8,7 @@
 #include "dht/common_wire.h"
 #include "dht/placement/shape.h"
 #include "tests/dht/replication/machines.h"
+#include "tests/open_bug.h"
 
 namespace mosaic::dht::testing {
 namespace {
@@ -341,6 +342,18 @@ TEST(WithoutAFloor, TheOnlyCopyOutsideOneMachineStaysOnAFullPeer) {
   TestNetwork network(machines("AAAAB"));
   const bool is_erased = erases_stale_copy(network, /*is_full=*/true);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_erased), "is_erased");
+}
+
+TEST(WithoutAFloor, NoWriteIsSavedOnOneMachineWhileTheOtherIsUp) {
+  TestNetwork network(machines("AAAAB"));
+  network.put_many(50);
+  network.world.fabric().isolate(network.peers.back().host.address());
+  network.world.run_for(90s);
+  expect_open_bug("K4-all-copies-on-one-machine", writes_saved(network) == 0);
+  network.world.fabric().heal();
+  network.world.run_for(2min);
+  network.expect_nothing_lost();
+  expect_all_stored_outside(network, "A");
 }
 
 bool advises_one_machine(const TestPeer* peer) {

@@ -6,6 +6,7 @@
 #include "dht/era.h"
 #include "dht/routing_methods.h"
 #include "tests/dht/replication/test_network.h"
+#include "tests/open_bug.h"
 
 namespace mosaic::dht::testing {
 namespace {
@@ -410,6 +411,47 @@ TEST_P(BrieflySilentSurvivor, IsNotShutOut) {
   network.add();
   network.settle();
   network.expect_nothing_lost();
+}
+
+TEST(ForcedRecovery, TakesInASurvivorThatIsSilentForHalfAMinute) {
+  TestNetwork network(7);
+  network.put_many(100);
+  TestPeer& recoverer = network.peers[0];
+  TestPeer& silent = network.peers[6];
+  std::ranges::for_each(network.live(), &TestPeer::kill);
+  recoverer.start();
+  silent.start();
+  network.world.run_for(60s);
+  const auto entries = silent.disk.entries;
+  network.world.fabric().isolate(silent.host.address());
+  Timer healing(network.world.clock());
+  healing.set(network.world.clock().now() + 30s, [&] { network.world.fabric().heal(); });
+
+  const Recovery recovery = network.world.run(recoverer.dht().force_recovery());
+  ASSERT_EQ(recovery.failure, std::nullopt);
+  network.world.run_for(2min);
+  EXPECT_EQ(std::ranges::count(recovery.absent, silent.host.address()), 1);
+  EXPECT_TRUE(silent.disk.entries == entries);
+  expect_open_bug("recover-shuts-out-a-briefly-silent-survivor",
+                  silent.dht().lineage().root() == recoverer.dht().lineage().root());
+}
+
+TEST(ForcedRecovery, LeavesNoOverruledHoldersToAcknowledgeWhatOthersCannotRead) {
+  TestNetwork network(24);
+  const std::vector<TestPeer*> overruled = network.holders(kKey);
+  TestPeer& recoverer = network.stranger_to(kKey);
+  for (const TestPeer* other : network.live()) {
+    for (const TestPeer* holder : overruled) {
+      if (std::ranges::count(overruled, other) == 0) {
+        network.world.fabric().partition({holder->host.address()}, {other->host.address()});
+      }
+    }
+  }
+  network.world.run_for(15s);
+  ASSERT_EQ(network.world.run(recoverer.dht().force_recovery()).failure, std::nullopt);
+  network.world.run_for(30s);
+  const bool is_saved = network.put(*overruled.front(), kKey, "saved");
+  expect_open_bug("complete-answers-during-a-rejoin", !is_saved || network.get(recoverer, kKey) != "");
 }
 
 TEST(ForcedRecovery, CallsASurvivorThatItOnlyRemembers) {

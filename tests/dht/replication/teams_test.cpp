@@ -5,6 +5,7 @@
 #include "dht/placement/config_draft.h"
 #include "tests/dht/replication/crowded_machines.h"
 #include "tests/dht/replication/test_network.h"
+#include "tests/open_bug.h"
 
 namespace mosaic::dht::testing {
 namespace {
@@ -523,6 +524,19 @@ TEST(Teams, APeerThatStartsDuringAnOutageCountsNoDeadHolder) {
   network.world.run_for(2s);
   ASSERT_LT(copies_counted_by(network.live().front()), kHolders);
   EXPECT_EQ(copies_counted_by(&client), copies_counted_by(network.live().front()));
+}
+
+TEST(Teams, APeerThatStartsDuringAnOutageNamesTheGone) {
+  const auto missed_by = [](const TestPeer& peer) { return CopyCounter(peer.dht().directory()).count().missed; };
+  TestNetwork network(kPeers, kMachines);
+  for (size_t i = 5; i < kPeers; i += kMachines / 2) {
+    network.peers[i].kill();
+  }
+  network.world.run_for(20s);
+  const TestPeer& client = network.add_client();
+  network.world.run_for(7s);
+  ASSERT_FALSE(missed_by(network.peers[0]).empty());
+  expect_open_bug("late-peer-says-healthy", !missed_by(client).empty());
 }
 
 TEST(Teams, AHolderThatRefillsCountsAsNoCopy) {

@@ -1,5 +1,6 @@
 // Which images of one name count as each other's successors.
 #include "search/archive/latest_listings.h"
+#include "tests/open_bug.h"
 #include "tests/search/archive/backed_up_network.h"
 
 namespace mosaic::search {
@@ -103,6 +104,11 @@ TEST_F(PagesOfADocument, StayReplacedThoughThatIsRepeated) {
     network.world.run_for(1min);
   }
   EXPECT_EQ(bring_back(), Texts{"a=1"});
+}
+
+TEST_F(PagesOfADocument, OneIsBroughtBackThoughItsDeletionGaveNoReason) {
+  remove_with_version(2);
+  expect_open_bug("bring-back-skips-a-namesake", bring_back().contains("a=2"));
 }
 
 TEST_F(PagesOfADocument, OneIsBroughtBackThoughAnUnrelatedImageHasGotTheNameSince) {

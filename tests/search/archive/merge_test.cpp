@@ -2,6 +2,7 @@
 
 #include "search/archive/archive_file.h"
 #include "search/forks/set_aside.h"
+#include "tests/open_bug.h"
 #include "tests/search/archive/backed_up_network.h"
 
 namespace mosaic::search {
@@ -126,6 +127,14 @@ TEST_F(Forks, AReplacementTakesOverAnEarlierEditOfTheOtherSide) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(other.catalogue(), Texts{"a=new"}), "a=old");
 }
 
+TEST_F(Forks, AReplacementEndsAnEarlierImageThatOnlyTheOtherSideHas) {
+  then(one).add(2, {.name = "b", .title = "earlier"});
+  ASSERT_TRUE(then(other).replace(kOurs, picture(3), {.name = "b", .title = "later"}));
+  other.restore(one.back_up());
+  EXPECT_EQ(other.texts(3), Texts{"b=later"});
+  expect_open_bug("replacement-misses-the-other-side", other.texts(2).empty());
+}
+
 TEST_F(Forks, NoTextOrWithdrawalReturnsFromBeforeARemoval) {
   for (const std::optional<std::string>& name : {std::optional<std::string>("a"), {}}) {
     then(one).edit(1, {.name = "a", .title = "removed", .withdraws_thumbnail = true});
@@ -179,6 +188,19 @@ TEST_F(Forks, NoListingOfAnEarlierLevelBorrowsAText) {
   EXPECT_EQ(std::ranges::count_if(other.back_up(), is_refused), 0);
   other.restore(one.back_up());
   EXPECT_EQ(std::ranges::count_if(other.back_up(), is_refused), 2);
+}
+
+TEST(ForksBeforePartStamps, ASyncOfALostListingErasesNoTextOrWithdrawalThatReturns) {
+  const dht::Release release{.highest = kLevelOfPartStamps - 1};
+  BackedUpNetwork lost(1, 0, {}, release);
+  BackedUpNetwork recovered(2, 0, {}, release);
+  lost.add(1, {.name = "a", .title = "kept", .withdraws_thumbnail = true});
+  recovered.world.run_for(1min);
+  recovered.add(1, {.name = "a", .unless_removed = true});
+  recovered.restore(lost.back_up());
+  EXPECT_TRUE(recovered.finds(1));
+  expect_open_bug("merge-takes-all-texts-from-one-side",
+                  recovered.texts(1) == Texts{"a=kept"} && recovered.thumbnail(1).empty());
 }
 
 TEST_F(Forks, ABorrowedTextCannotBeForged) {
@@ -358,6 +380,14 @@ TEST_F(Unstamped, AListingOfAnotherPastUndoesNoRemoval) {
     EXPECT_EQ(network.restore({removal(7, 92, name), listing(8, 100)}).undecided, 1);
     EXPECT_EQ(network.texts(1), Texts());
   }
+}
+
+TEST_F(Unstamped, TheLaterOfTwoPastsStandsInEitherOrder) {
+  BackedUpNetwork one(1);
+  BackedUpNetwork other(2);
+  one.restore({listing(7, 92), listing(8, 100)});
+  other.restore({listing(8, 100), listing(7, 92)});
+  expect_open_bug("hand-in-drops-edits-of-unstamped-listings", one.texts(1) == other.texts(1));
 }
 
 TEST_F(Unstamped, AHandInKeepsWhatItCannotOrderAsABackup) {

@@ -1,9 +1,12 @@
 // A write that another has overtaken may lie in the catalogue for a moment. A backup of that moment must change
 // nothing.
 #include "dht/consensus/lineage.h"
+#include "search/archive/archive_file.h"
+#include "search/forks/set_aside.h"
 #include "search/records/names.h"
 #include "search/records/statement.h"
 #include "search/records/write_failures.h"
+#include "tests/open_bug.h"
 #include "tests/search/archive/backed_up_network.h"
 
 namespace mosaic::search {
@@ -134,25 +137,33 @@ TEST(CarriedTombstone, LiesNowhereThatTheOvertakingPublishHasYetToReach) {
   EXPECT_EQ(network.texts(1), BackedUpNetwork::Texts{"a=again"});
 }
 
-TEST(WriteAtOneHolder, IsInNoBackupIfItIsLostWithThatHolder) {
+// A `busy` publish from a fast calendar has reached only the first holder.
+class WriteAtOneHolder : public testing::Test {
+ protected:
+  void SetUp() override {
+    network.add(1, {.name = "a"});
+    world.run_for(RecordNetwork::kTidyTime);
+    const std::vector<size_t> holders = network.holders_of(id);
+    first = holders.front();
+    const auto address = [this](size_t peer) { return world.host(peer).address(); };
+    // Its votes pass, and its writes do not.
+    world.fabric().set_filter([=, this](Address from, Address to, std::string_view datagram) {
+      return from != address(first) || std::ranges::count(holders, to, address) == 0 || datagram.size() < 600;
+    });
+    world.host(kDistant).clock().set_calendar_error(1h);
+    ASSERT_FALSE(network.publish(kDistant, picture(1), {.name = "a", .title = "busy"}, 100ms));
+    world.host(kDistant).clock().set_calendar_error({});
+    ASSERT_GT(network.stored_at(first, id).listings.at(0).version,
+              network.stored_at(holders[1], id).listings.at(0).version);
+  }
+
   BackedUpNetwork network;
   simulated::World& world = network.world;
-  network.add(1, {.name = "a"});
-  world.run_for(RecordNetwork::kTidyTime);
   const ImageId id = id_of(picture(1));
-  const std::vector<size_t> holders = network.holders_of(id);
-  const size_t first = holders.front();
-  const auto address = [&](size_t peer) { return world.host(peer).address(); };
-  // Its votes pass, and its writes do not.
-  world.fabric().set_filter([&](Address from, Address to, std::string_view datagram) {
-    return from != address(first) || std::ranges::count(holders, to, address) == 0 || datagram.size() < 600;
-  });
-  world.host(kDistant).clock().set_calendar_error(1h);
-  ASSERT_FALSE(network.publish(kDistant, picture(1), {.name = "a", .title = "busy"}, 100ms));
-  world.host(kDistant).clock().set_calendar_error({});
-  ASSERT_GT(network.stored_at(first, id).listings.at(0).version,
-            network.stored_at(holders[1], id).listings.at(0).version);
+  size_t first = 0;
+};
 
+TEST_F(WriteAtOneHolder, IsInNoBackupIfItIsLostWithThatHolder) {
   // Each asks any holder.
   std::array<std::optional<Outcome<BackupPage>>, 24> pages;
   TaskScope reading;
@@ -168,6 +179,17 @@ TEST(WriteAtOneHolder, IsInNoBackupIfItIsLostWithThatHolder) {
     network.restore(page.value() ? (*page)->items : Backup());
   }
   EXPECT_EQ(network.texts(1), BackedUpNetwork::Texts{"a=acknowledged"});
+}
+
+TEST_F(WriteAtOneHolder, OverridesNoLaterEditWhenThatHoldersCopyIsHandedIn) {
+  Runtime& runtime = world.host(first).runtime();
+  const auto file = world.run(set_aside(&runtime, &network.node(first).store(), SetAsideFile::Kind::records, {}, 0));
+  const Backup copy = ArchiveReader(runtime.disk.map(file.value().name())->bytes()).rest();
+  network.crash(first);
+  world.run_for(15s);
+  network.edit(1, {.name = "a", .title = "acknowledged"});
+  network.restore(copy);
+  expect_open_bug("backup-revives-a-busy-write", network.texts(1) == BackedUpNetwork::Texts{"a=acknowledged"});
 }
 
 }  // namespace

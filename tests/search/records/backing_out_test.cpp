@@ -1,5 +1,6 @@
 // A replacement fails, and its user removes the new image. If the old one is listed then, it stays.
 #include "search/records/names.h"
+#include "tests/open_bug.h"
 #include "tests/search/records/record_network.h"
 
 namespace mosaic::search {
@@ -78,11 +79,62 @@ TEST_F(BackingOut, NeedsNoRoomForTheOldImagesTextsOrThumbnail) {
   EXPECT_GT(entries, 0);
 }
 
+TEST(BackingOutBesideALostRange, IsNotHeldUpByTheOldImage) {
+  RecordNetwork network{1, 40};
+  const vision::Features rescan = made_up_image(0);
+  const auto slot = layout::Slot::of(network.node(kOurs).publisher().id(), "a");
+  std::vector<size_t> needed;
+  for (const dht::Key key : {id_of(rescan).key, layout::catalogue_key(id_of(rescan), slot), index::kFirstWord}) {
+    std::ranges::copy(network.holders_of({key}), std::back_inserter(needed));
+  }
+  vision::Features old;
+  std::vector<size_t> lost = needed;
+  for (uint32_t number = 1; std::ranges::find_first_of(lost, needed) != lost.end(); ++number) {
+    old = made_up_image(number);
+    lost = network.holders_of(id_of(old));
+  }
+  ASSERT_TRUE(network.publish(kOurs, old, {.name = "a"}));
+  network.world.fabric().set_all_links({.delay = 10ms});
+  std::optional<Outcome<Published>> replaced;
+  TaskScope replacing;
+  replacing.spawn(RecordNetwork::keep_result(
+      network.node(kOurs).publisher().replace(rescan, {.name = "a"}, network.in(10s, kOurs)), &replaced));
+  const size_t first = network.holders_of(id_of(rescan)).front();
+  ASSERT_TRUE(network.world.run_until([&] { return network.stored_at(first, id_of(rescan)).has_live_listing(); }));
+  std::ranges::for_each(lost, [&](size_t holder) { network.crash(holder); });
+  network.world.run_for(15s);
+  ASSERT_TRUE(network.read(id_of(rescan)).live());
+  expect_open_bug("late-tombstone-undoes-a-backing-out", static_cast<bool>(network.remove(kOurs, id_of(rescan))));
+}
+
 TEST_F(BackingOut, FailsAReplacementThatIsStillUnderWay) {
   ASSERT_TRUE(network.remove(0, id_of(rescan)));
   ASSERT_TRUE(world.run_until([&] { return acknowledged.has_value(); }));
   EXPECT_FALSE(*acknowledged);
   expect_the_old_image_to_stay_whole();
+}
+
+TEST(BackingOutOfHundreds, KeepsTheOldImagesThatAreListedThen) {
+  constexpr size_t kBeyond = 10;
+  RecordNetwork network;
+  for (uint32_t number = 1; number <= kTombstonesAtOnce + kBeyond; ++number) {
+    ASSERT_TRUE(network.publish(0, made_up_image(number, 2), {.name = "a"}));
+  }
+  network.world.fabric().set_links([far = network.world.host(kOurs).address()](Address from, Address /*to*/) {
+    return simulated::Link{.delay = from == far ? 200ms : 1ms};
+  });
+  const vision::Features rescan = made_up_image(1000);
+  std::optional<Outcome<Published>> replaced;
+  TaskScope replacing;
+  replacing.spawn(RecordNetwork::keep_result(
+      network.node(kOurs).publisher().replace(rescan, {.name = "a"}, network.in(1min, kOurs)), &replaced));
+  while (!replaced && network.list(0).size() != kBeyond + 1) {
+    network.world.run_for(10ms);
+  }
+  ASSERT_TRUE(network.remove(0, id_of(rescan)));
+  ASSERT_EQ(network.list(0).size(), kBeyond);
+  network.world.run_for(RecordNetwork::kTidyTime);
+  expect_open_bug("late-tombstone-undoes-a-backing-out", network.list(0).size() == kBeyond);
 }
 
 }  // namespace

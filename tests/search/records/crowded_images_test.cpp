@@ -1,5 +1,6 @@
 // No publisher can use up another's room, however many keys it has, and answers stay bounded.
 #include "search/records/statement.h"
+#include "tests/open_bug.h"
 #include "tests/search/records/record_network.h"
 
 namespace mosaic::search {
@@ -180,6 +181,12 @@ TEST_F(CrowdedImages, AnswersSayIfThereAreTooManyToShowOrToCount) {
   EXPECT_TRUE(answer.partial());
   EXPECT_LT(answer.results.at(0).record.listings.size(), 2 * kKeys);
   EXPECT_TRUE(network.remove(kOurs, id)->has_uncounted_listings);
+}
+
+TEST_F(CrowdedImages, LeaveAnswersComplete) {
+  url = advert;
+  ASSERT_NO_FATAL_FAILURE(crowd(2 * kKeys));
+  expect_open_bug("crowds-keep-searches-partial", !search().partial());
 }
 
 TEST_F(CrowdedImages, PagesHaveEveryLiveListingOnce) {

@@ -1,6 +1,7 @@
 #include <ranges>
 
 #include "search/records/statement.h"
+#include "tests/open_bug.h"
 #include "tests/search/records/record_network.h"
 
 namespace mosaic::search {
@@ -274,45 +275,59 @@ TEST(TidyingOverALongerPath, OfImagesThatReturnAtOnceRefusesNoPublish) {
 }
 
 // The only word is well, and what is lost is the range of one shard of our catalogue.
-TEST(TidyingBesideALostRange, RefusesOnlyThePublishesThatNeedIt) {
-  RecordNetwork network{1, 40};
-  const auto catalogue_holders = [&](ImageId id) {
-    const auto slot = layout::Slot::of(network.node(kOurs).publisher().id(), "");
-    return network.holders_of({.key = layout::catalogue_key(id, slot)});
-  };
-  const auto are_apart = [](const std::vector<size_t>& some, const std::vector<size_t>& others) {
-    return std::ranges::find_first_of(some, others) == some.end();
-  };
-  uint32_t number = 0;
-  const auto next_image = [&](const auto& fits) {
-    while (!fits(id_of(made_up_image(++number, 4)))) {
+class TidyingBesideALostRange : public testing::Test {
+ protected:
+  void SetUp() override {
+    const auto catalogue_holders = [&](ImageId id) {
+      const auto slot = layout::Slot::of(network.node(kOurs).publisher().id(), "");
+      return network.holders_of({.key = layout::catalogue_key(id, slot)});
+    };
+    const auto are_apart = [](const std::vector<size_t>& some, const std::vector<size_t>& others) {
+      return std::ranges::find_first_of(some, others) == some.end();
+    };
+    uint32_t number = 0;
+    const auto next_image = [&](const auto& fits) {
+      while (!fits(id_of(made_up_image(++number, 4)))) {
+      }
+      return made_up_image(number, 4);
+    };
+    const ImageId first = id_of(next_image([&](ImageId id) {
+      return are_apart(catalogue_holders(id), network.holders_of(id)) &&
+             are_apart(catalogue_holders(id), network.holders_of({.key = index::kFirstWord}));
+    }));
+    const std::vector<size_t> lost = catalogue_holders(first);
+    of_record = network.holders_of(first);
+    for (vision::Features& image : needing_it) {
+      image =
+          next_image([&](ImageId id) { return network.holders_of(id) == of_record && catalogue_holders(id) == lost; });
     }
-    return made_up_image(number, 4);
-  };
-  const ImageId first = id_of(next_image([&](ImageId id) {
-    return are_apart(catalogue_holders(id), network.holders_of(id)) &&
-           are_apart(catalogue_holders(id), network.holders_of({.key = index::kFirstWord}));
-  }));
-  const std::vector<size_t> lost = catalogue_holders(first);
-  const std::vector<size_t> of_record = network.holders_of(first);
-  std::vector<vision::Features> needing_it(5);
-  for (vision::Features& image : needing_it) {
-    image =
-        next_image([&](ImageId id) { return network.holders_of(id) == of_record && catalogue_holders(id) == lost; });
-  }
-  const vision::Features unrelated = next_image(
-      [&](ImageId id) { return network.holders_of(id) == of_record && are_apart(catalogue_holders(id), lost); });
+    unrelated = next_image(
+        [&](ImageId id) { return network.holders_of(id) == of_record && are_apart(catalogue_holders(id), lost); });
 
-  for (const size_t holder : lost) {
-    network.crash(holder);
+    for (const size_t holder : lost) {
+      network.crash(holder);
+    }
+    for (const vision::Features& image : std::span(needing_it).first(4)) {
+      ASSERT_FALSE(network.publish(kOurs, image, {}, 1s));
+    }
   }
-  for (const vision::Features& image : std::span(needing_it).first(4)) {
-    ASSERT_FALSE(network.publish(kOurs, image, {}, 1s));
-  }
+
+  RecordNetwork network{1, 40};
+  std::vector<size_t> of_record;
+  std::vector<vision::Features> needing_it{5};
+  vision::Features unrelated;
+};
+
+TEST_F(TidyingBesideALostRange, RefusesOnlyThePublishesThatNeedIt) {
   network.world.run_for(2 * RecordNetwork::kTidyTime);
   EXPECT_FALSE(network.publish(kOurs, needing_it.back()));
   EXPECT_FALSE(network.stored_at(of_record.front(), id_of(needing_it.back())).has_live_listing());
   EXPECT_TRUE(network.publish(kOurs, unrelated));
+}
+
+TEST_F(TidyingBesideALostRange, RefusesNoOtherPublishAtFirstEither) {
+  network.world.run_for(RecordNetwork::kTidyTime);
+  expect_open_bug("K17-lost-range-stops-unrelated-publishes", static_cast<bool>(network.publish(kOurs, unrelated)));
 }
 
 // A first holder that retires starts no comparison between the holders.

@@ -1,5 +1,6 @@
 // Two writes to one name, overlapping by every amount, end as some order of them would.
 #include "search/records/statement.h"
+#include "tests/open_bug.h"
 #include "tests/search/records/record_network.h"
 
 namespace mosaic::search {
@@ -580,6 +581,23 @@ TEST_F(OverlappingWrites, ADistantRemovalGetsPastWritesThatNeverPause) {
     world.run_for(1s);
     EXPECT_TRUE(world.run(removal(kFar))) << "the name " << name;
   }
+}
+
+TEST_F(OverlappingWrites, PublishesGetPastRemovalsThatNeverPause) {
+  list_new_image();
+  TaskScope removers;
+  for (const size_t peer : {kNear, kNear + 1}) {
+    removers.spawn([](Write removal, size_t at) -> Task<> {
+      for (;;) {
+        co_await removal(at);
+      }
+    }(removing(std::nullopt), peer));
+  }
+  size_t busy = 0;
+  for (int count = 0; count < 30; ++count) {
+    busy += world.run(publishing(image, {.name = name})(kFar)) ? 0 : 1;
+  }
+  expect_open_bug("removal-by-id-starves", busy == 0);
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include "index/postings/ending.h"
 #include "search/records/new_record.h"
 #include "search/records/statement.h"
+#include "tests/open_bug.h"
 #include "tests/search/records/record_network.h"
 
 namespace mosaic::search {
@@ -253,6 +254,32 @@ TEST_P(AfterRecovery, AnOldCopyRevivesNoImageWhoseRemovalTheCatalogueKept) {
   EXPECT_FALSE(network.publish(asked, made_up_image(numbers[0]), careful));
 }
 
+TEST_P(AfterRecovery, AnOldCopyNeverShowsAnImageThatWasRemovedUnderALaterName) {
+  doomed = range_apart_from_postings();
+  const uint32_t number = publish(true, true, 1).front();
+  const ImageId id = id_of(made_up_image(number));
+  while (!survives(shard_of(next_number))) {
+    ++next_number;
+  }
+  set_back([&] {
+    ASSERT_TRUE(network.publish(kOurs, made_up_image(number), {.name = name_of(next_number)}));
+    ASSERT_TRUE(network.remove(kOurs, id, name_of(number)));
+    ASSERT_TRUE(network.remove(kOurs, id));
+  });
+  // This holds up the reminders of the catalogues.
+  for (const size_t peer : survivors) {
+    network.node(peer).dht().reads().withhold(kVersionService, [this](dht::Key) { return is_doomed_range_shut; });
+  }
+  bool was_shown = false;
+  for (const Time end = world.now() + 20s; !was_shown && world.now() < end; world.run_for(20ms)) {
+    was_shown = is_live(number);
+  }
+  expect_open_bug("lost-record-forgets-its-removal", !was_shown);
+  is_doomed_range_shut = false;
+  world.run_for(kRepairTime);
+  EXPECT_FALSE(is_live(number));
+}
+
 TEST_P(AfterRecovery, ALostRecordDeniesNoRemovalWhileTheCataloguesHaveYetToRemindIt) {
   doomed = range_apart_from_postings();
   const uint32_t number = publish(true, false, 1).front();
@@ -305,6 +332,20 @@ TEST_P(AfterRecovery, TwoSurvivorsShowWhatTheyHaveExceptWhatTheirCatalogueHasRem
   EXPECT_TRUE(std::ranges::all_of(kept, [this](uint32_t number) { return is_live(number); }));
   const auto record = world.run(node().records().read(RecordQuery::of(id_of(made_up_image(removed))), soon()));
   EXPECT_FALSE(record && record->live());
+}
+
+TEST(RecoveryByTwo, EndsWithCompleteSearches) {
+  RecordNetwork network;
+  ASSERT_TRUE(network.publish(kOurs, made_up_image(1)));
+  const size_t asked = network.holders_of({index::kFirstWord}).front();
+  for (size_t next = 2; next < RecordNetwork::kHolders; ++next) {
+    network.crash((asked + next) % RecordNetwork::kHolders);
+  }
+  network.world.run_for(15s);
+  ASSERT_FALSE(network.world.run(network.node(asked).dht().force_recovery()).failure);
+  network.world.run_for(kRepairTime);
+  const auto answer = network.world.run(network.node(asked).searcher().search({made_up_image(2), {}}));
+  expect_open_bug("two-survivors-return-removed-images", answer && !answer->partial());
 }
 
 TEST_P(AfterRecovery, AnImageThatAnOldCopyHasCanBePublishedAgainOrReplacedAtOnce) {

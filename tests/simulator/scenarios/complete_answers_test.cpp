@@ -1,6 +1,7 @@
 // An answer has the best copies, or says that it is partial.
 #include <gtest/gtest.h>
 
+#include "tests/open_bug.h"
 #include "tests/simulator/simulation.h"
 #include "tests/vision/made_up_descriptors.h"
 #include "vision/missing_views.h"
@@ -61,6 +62,26 @@ TEST_F(CompleteAnswers, HundredsOfCopiesAreReadInTimeFromAfar) {
   const SearchAnswer answer = ask({.descriptors = picture});
   EXPECT_FALSE(answer.partial());
   EXPECT_EQ(answer.results.size(), 10);
+}
+
+TEST_F(CompleteAnswers, HundredsOfCopiesAreReadInTimeFromAcrossTheWorld) {
+  const Descriptors picture = fresh(100);
+  for (int i = 0; i < 600; ++i) {
+    publish(vision::edited(picture, 2, 0, random));
+  }
+  simulation.require_settling();
+  simulation.world.fabric().set_links([](Address, Address) { return simulated::Link{.delay = 125ms}; });
+  simulation.run_for(20s);
+  EXPECT_FALSE(ask({.descriptors = original}).partial());
+  expect_open_bug("crowd-takes-a-confirmed-search-too-long", !ask({.descriptors = picture}).partial());
+}
+
+TEST_F(CompleteAnswers, AreGivenAmongOverFifteenHundredCopies) {
+  const Descriptors picture = fresh(30);
+  for (int i = 0; i < 1600; ++i) {
+    publish(vision::edited(picture, 2, 0, random));
+  }
+  expect_open_bug("crowds-keep-searches-partial", !ask({.descriptors = picture}).partial());
 }
 
 TEST_F(CompleteAnswers, OtherPicturesWithAllItsDetailsHideNoCopy) {

@@ -9,6 +9,7 @@
 #include "search/archive/export.h"
 #include "search/forks/rejoin.h"
 #include "search/forks/traces.h"
+#include "tests/open_bug.h"
 #include "tests/simulator/fork.h"
 
 namespace mosaic::simulator {
@@ -486,6 +487,12 @@ TEST_F(StalledRejoin, MakesAllSearchesPartialButOnlyItsOwnRecordsBusy) {
   simulation.require_settling();
   EXPECT_EQ(search(), Answer::complete);
   EXPECT_EQ(get(*held), Answer::complete);
+}
+
+// The network has every record that the peer owes.
+TEST_F(StalledRejoin, ThatBringsNothingNewHoldsUpNoRequest) {
+  simulation.run_for(2min);
+  expect_open_bug("complete-answers-during-a-rejoin", search() == Answer::complete && get(*held) == Answer::complete);
 }
 
 // An open bug: journal/bugs/complete-answers-during-a-rejoin.md

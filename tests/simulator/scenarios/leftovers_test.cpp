@@ -3,6 +3,7 @@
 
 #include "search/records/leftover_sweep.h"
 #include "search/records/stored_record.h"
+#include "tests/open_bug.h"
 #include "tests/simulator/simulation.h"
 
 namespace mosaic::simulator {
@@ -105,6 +106,27 @@ TEST_F(Leftovers, NoneComeBackWithABackupThatIsOlderThanTombstonesLast) {
   back_up_and_remove_all();
   simulation.run_for(kDeletionsKeptFor + 10min);
   expect_none_after_restoring();
+}
+
+// One that a holder alone has stands for one that it got late, and that the others have let expire.
+TEST(Tombstones, ThatDeleteNothingAreNotSpreadAgain) {
+  Simulation simulation(1, {.peers = 3, .index = {.frozen = true}});
+  simulation.require_settling();
+  simulation.run_for(2min);
+  const dht::Key word{7};
+  const storage::Posting removed{{dht::Key{1}, 0}, dht::Version{2}, std::nullopt};
+  dht::Batch tombstone;
+  removed.add_to(tombstone, word);
+  ASSERT_TRUE(simulation.cluster.peer(0).node->store().apply(tombstone));
+  for (Peer* peer : simulation.cluster.running()) {
+    peer->host.clock().pause();
+  }
+  simulation.run_for(10h);
+  for (Peer* peer : simulation.cluster.running()) {
+    peer->host.clock().resume();
+  }
+  simulation.run_for(3min);
+  expect_open_bug("tombstones-never-expire", !simulation.cluster.peer(1).node->store().find_posting(word, removed.id));
 }
 
 // No sweep follows in so large a network.
