@@ -6,6 +6,7 @@ from contextlib import ExitStack
 import numpy as np
 import pytest
 from internet import Internet, is_possible
+from system.marks import open_bug, require
 
 from local_network import wait_for
 
@@ -135,6 +136,25 @@ def test_one_of_three_whose_forwarding_ends_keeps_serving_but_counts_as_no_copy(
 
     home.router.forward(7100)
     wait_for_copies(founder, 3, peers=3)
+
+
+@open_bug("closed-port-counts-as-a-copy")
+def test_a_holder_counts_as_no_copy_once_its_forwarding_has_ended(internet):
+    founder, other, home = internet.server(), internet.server(), internet.home(forwarded_port=7100, keeps_ports=True)
+    invite = founder.ask("init", "--data", founder.folder / "data", "--listen", f"{founder.address}:7100")["invite"]
+    founder.start_peer()
+    other.start_peer("--join", invite, "--listen", f"{other.address}:7100")
+    volunteer(home, invite)
+    founder.wait_until_ready()
+    wait_for_copies(founder, 3, peers=3)
+
+    home.router.forward(None)
+    counts = []
+    for _ in range(10):
+        time.sleep(1)
+        counts.append(founder.status()["health"]["copies"])
+    require(min(counts) >= 2, counts)
+    assert counts == [2] * 10
 
 
 @pytest.mark.takes_minutes(1.6)
