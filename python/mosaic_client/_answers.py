@@ -66,7 +66,7 @@ class Copies:
     """One of yours."""
     results: list[Result]
     partial: bool
-    """If true, there may be more."""
+    """If true, there may be more, or the image is blocked."""
 
 
 @dataclass(frozen=True)

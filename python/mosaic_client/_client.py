@@ -142,9 +142,11 @@ class Client:
 
         def copies_of(listing: Listing) -> Copies:
             answer = self._unless_missing(f"{_path_of(listing.id)}/copies", {"whose": whose})
-            return (
-                Copies(listing, results_of(answer), answer["partial"]) if answer else Copies(listing, [], listing.lost)
-            )
+            if answer:
+                return Copies(listing, results_of(answer), answer["partial"])
+            # It has been removed since the catalogue was read, a recovery has lost it, or a block hides it.
+            is_hidden = bool(self._unless_missing(f"{_path_of(listing.id)}/mine", {}).get("listings"))
+            return Copies(listing, [], is_hidden or listing.lost)
 
         images = {listing.id: listing for listing in self.listings()}
         threads = ThreadPoolExecutor(_SEARCHES_AT_A_TIME)

@@ -116,3 +116,4 @@ def test_a_blocked_image_is_named_and_the_others_are_searched(new_network, peer,
     wait_for(lambda: peer.request("GET", f"/v1/images/{blocked.id}").status == 404, "the block", 30)
     report = peer.ask("copies")
     assert (groups(report), [listing["name"] for listing in report["partial"]]) == ([DUPLICATES], ["alone.tif"])
+    assert [(found.listing, found.results) for found in client.copies() if found.partial] == [(blocked, [])]

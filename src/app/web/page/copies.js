@@ -45,14 +45,20 @@ function add(own, answer) {
   showPairs();
 }
 
+// For a picture that cannot be searched by. Otherwise it has been removed since the list was read.
+async function isBlocked(own, signal) {
+  const { listings } = await request("GET", `images/${own.id}/mine`, { signal });
+  return listings.length > 0;
+}
+
 async function searchWaiting(signal, onProgress) {
   const { waiting, query } = report;
   const left = waiting.values();
   const work = async () => {
     for (const own of left) {
-      const answer = await request("GET", `images/${own.id}/copies`, { query, signal }).catch((error) => {
+      const answer = await request("GET", `images/${own.id}/copies`, { query, signal }).catch(async (error) => {
         if (!["not_found", "busy"].includes(error.code)) throw error;
-        return { results: [], partial: own.lost || error.code === "busy" };
+        return { results: [], partial: own.lost || error.code === "busy" || (await isBlocked(own, signal)) };
       });
       waiting.delete(own.id);
       add(own, answer);
@@ -89,7 +95,7 @@ async function run() {
     const { partial, lacksListings } = report;
     say(
       notice("", "Done. ", summary()),
-      partial.length > 0 && notice("warning", `This report is partial: ${count(partial.length, "picture")} may have further copies.`, button("Try these again", repeatPartial)),
+      partial.length > 0 && notice("warning", `This report is partial: ${count(partial.length, "picture")} may have further copies, or be blocked.`, button("Try these again", repeatPartial)),
       lacksListings && notice("warning", "This report is partial: the network is still mending the list of your pictures."),
     );
   } catch (error) {
