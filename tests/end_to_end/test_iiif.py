@@ -61,6 +61,19 @@ def test_a_document_without_its_contents_is_not_taken_for_empty(sync, client, th
     assert (sync(a=manifest({"label": "a blank page", "items": []})).returncode, titles(client)) == (0, ["b", "c"])
 
 
+def test_a_picture_is_not_lost_by_the_way_in_which_it_is_typed(sync, client, three_works):
+    for body, exit_code in (
+        ({"type": "Composite", "items": [{"type": "TextualBody"}, image(1)]}, 0),
+        (image(1, type="image"), 0),
+        (image(1, type=["schema:Photograph", "Image"]), 0),
+        (image(1, type="schema:Photograph"), 1),
+        ({"type": "List"}, 1),
+    ):
+        done = sync(a=manifest(canvas("", body), label="a"))
+        assert (done.returncode, titles(client)) == (exit_code, ["a", "b", "c"]), body
+    assert (sync(a=manifest(canvas("", image(1, type="Video")))).returncode, titles(client)) == (0, ["b", "c"])
+
+
 def test_a_document_that_is_nested_too_deeply_is_bad(sync, client, three_works):
     done = sync(a='{"x": ' + "[" * 200_000 + "]" * 200_000 + ', "type": "Manifest", "items": []}')
     assert done.returncode == 1 and "levels deep" in done.stderr

@@ -45,6 +45,18 @@ std::string text_in(const Json& label) {
 
 std::string type_of(const Json& object) { return string_of(first(field(object, {"type", "@type"}))); }
 
+// Whatever its vocabulary and case, and wherever it stands among the object's types.
+bool has_type(const Json& object, Names endings) {
+  return std::ranges::any_of(each(field(object, {"type", "@type"})), [&](const Json& type) {
+    return std::ranges::any_of(endings, [&](const char* one) { return lower_case(string_of(type)).ends_with(one); });
+  });
+}
+
+bool is_other_medium(const Json& body) {
+  return has_type(body,
+                  {"sound", "audio", "video", "text", "textualbody", "document", "dataset", "model", "physicalobject"});
+}
+
 bool lists_members(const Json& collection) {
   return std::ranges::any_of(kListsOfMembers, [&](const char* name) {
     const Json& members = field(collection, {name});
@@ -194,16 +206,22 @@ class Reader {
 
   void add_body(const Json& body, const LabelChange& outer_label, const Json& selector) {
     const LabelChange label = label_within(outer_label, body);
-    if (const std::string type = type_of(body); type.ends_with("Choice")) {
+    if (has_type(body, {"choice"})) {
       add_body(first(field(body, {"default", "items"})), label, selector);
-    } else if (type.ends_with("SpecificResource")) {
+    } else if (has_type(body, {"composite", "list", "independents"})) {
+      for (const Json& item : contents_of(body, {"items", "item"}, label)) {
+        add_body(item, label, selector);
+      }
+    } else if (has_type(body, {"specificresource"})) {
       add_body(field(body, {"source", "full"}), label, body.contains("selector") ? first(body["selector"]) : selector);
-    } else if (type.empty() || type.ends_with("Image")) {
+    } else if (type_of(body).empty() || has_type(body, {"image"})) {
       if (const std::string url = url_of(body, selector); is_url(url)) {
         document_.rows.push_back({.file = url, .label = label, .part_of = url == link_in(body) ? "" : link_in(body)});
       } else {
         report(label, is_url(link_in(body)) ? "shows a part of a picture, which no image service offers" : kNoPicture);
       }
+    } else if (!is_other_medium(body)) {
+      report(label, fmt::format("shows something of the unknown type {}", type_of(body)));
     }
   }
 

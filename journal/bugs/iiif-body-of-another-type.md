@@ -1,0 +1,13 @@
+# `--delete` removed IIIF pictures whose type it did not know
+
+**Found by** the tester of the clients, a model, on real peers.
+
+**How it showed.** Bodies of the types `Composite`, `image` and `["schema:Photograph", "Image"]` lost their listings, with exit code 0.
+
+**Cause.** Whatever was not an image by its first type was taken for a sound or a text, and passed over in silence.
+
+**Fix.** All of a body's types count, in any case, and sets of bodies are opened. Only known other media are passed over. An unknown type makes the document bad, so nothing is deleted.
+
+**Cost.** A collection with a body of an unknown type, or a canvas on a canvas, now exits with 1, and `--delete` refuses there.
+
+**Test.** `test_a_picture_is_not_lost_by_the_way_in_which_it_is_typed`.
