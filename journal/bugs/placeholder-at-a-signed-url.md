@@ -13,3 +13,15 @@
 **Cost.** None. A placeholder at a single URL still passes for a new picture.
 
 **Test.** `test_a_placeholder_ends_no_listing_of_a_url_that_is_signed_anew`, whose four cases failed before. `test_a_placeholder_at_one_signed_url_deletes_nothing` is expected to fail.
+
+## Several URLs at one path
+
+**Found by** a later tester of the clients, a model. Three of eight URLs such as `/download?id=1&sig=2` served one placeholder, and lost their listings with exit code 0.
+
+**Fix.** Nothing tells there which URL has which listing's row, so `--delete` refuses as a whole, and `--force` overrules it. It does so if a missing listing's path has a URL that is blank, or a picture at more URLs than in the run that listed the missing one.
+The count matters: a rule of "any picture at two URLs" would stop every deletion in a collection with twins, and "any new picture at two URLs" would miss the second outage.
+The first attempt counted notes, and so missed a placeholder that was kept out, whose skipped names bear the run of the `remove`. Only listings count.
+
+**Cost.** A deletion needs `--force` if twins arrive with it, or while a signed URL of its path is truly blank. If any URL of the path has kept its name since, the queries count as lasting, and the rule does nothing.
+
+**Test.** `test_a_placeholder_ends_no_listing_of_signed_urls_at_one_path`, whose three cases failed before, and `test_twins_at_one_path_hold_up_no_deletion`.

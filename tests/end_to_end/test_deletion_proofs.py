@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -232,3 +233,50 @@ def test_advice_about_one_page_leaves_the_others_alone(peer, client, scan, folde
     peer.run("publish", "f", "--delete")
     assert titles(client) == [("new.tif", "Five"), ("new.tif", "Six")]
     assert names(client) == [*ALL, "new.tif", "new.tif"]
+
+
+def sync_by_queries(peer, site, signature, files, *options):
+    """The server tells its pictures apart by the query alone."""
+    urls = (f"{site.url}/get?file={name}&signature={signature}" for name in files)
+    return peer.run("publish", "--delete", *write_manifest(*urls), *options, check=False)
+
+
+@pytest.mark.parametrize("kind", ["listed", "kept out", "blank"])
+def test_a_placeholder_ends_no_listing_of_signed_urls_at_one_path(peer, client, scan, site, kind):
+    files = [Path(scan(f"www/{number}.tif", number)).name for number in range(1, 7)]
+    sync_by_queries(peer, site, 1, files)
+    before = {listing.id for listing in client.listings()}
+    # The second outage shows a placeholder that is known by then.
+    for night in (2, 5):
+        for broken in ("www/1.tif", "www/2.tif"):
+            subprocess.run(["vips", "black", broken, "300", "300"], check=True) if kind == "blank" else scan(broken, 9)
+        if kind == "kept out":
+            peer.run("remove", "--keep-out", "www/1.tif")
+        for signature in (night, night, night + 1):
+            done = sync_by_queries(peer, site, signature, files)
+            assert before <= {listing.id for listing in client.listings()}
+            assert done.returncode == 1 and "may serve a placeholder" in done.stderr
+        scan("www/1.tif", 1), scan("www/2.tif", 2)
+        assert sync_by_queries(peer, site, night + 2, files).returncode == 0
+        assert {listing.id for listing in client.listings()} == before
+
+
+@pytest.mark.parametrize("signatures", [(1, 1, 1), (1, 2, 3)])
+def test_twins_at_one_path_hold_up_no_deletion(peer, client, scan, site, signatures):
+    scan("www/twin.tif", 1)
+    for signature, files in zip(signatures, (ALL, [*ALL, "twin.tif"], [*ALL[:3], "twin.tif"]), strict=True):
+        assert sync_by_queries(peer, site, signature, files).returncode == 0
+        assert len(names(client)) == len(files)
+
+
+def test_an_undo_file_does_not_keep_the_listing_of_a_url(peer, client, site):
+    def sync(title, files):
+        Path("m.csv").write_text("file,title\n" + "".join(f"{site.url}/{name},{title}\n" for name in files))
+        peer.run("publish", "--delete", "--manifest", "m.csv")
+
+    sync("Right", ALL)
+    sync("Wrong", ALL)
+    peer.run("publish", "--manifest", *Path("state/mosaic/undo").iterdir())
+    assert {listing.title for listing in client.listings()} == {"Right"}
+    sync("Right", ALL[1:])
+    assert names(client) == [f"{site.url}/{name}" for name in ALL[1:]]

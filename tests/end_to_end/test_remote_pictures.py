@@ -6,7 +6,7 @@ import threading
 import zlib
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
-from urllib.parse import unquote
+from urllib.parse import parse_qs, unquote
 
 import pytest
 from advice import YES, settle
@@ -19,10 +19,11 @@ from local_network import PROGRAM
 
 
 class Website(BaseHTTPRequestHandler):
-    """Serves the folder `www`, and notes what it has sent whole."""
+    """Serves the folder `www`, by the path or the parameter `file`, and notes what it has sent whole."""
 
     def do_GET(self):
-        file = Path("www" + unquote(self.path.partition("?")[0]))
+        path, _, query = self.path.partition("?")
+        file = Path("www", *parse_qs(query).get("file", [unquote(path[1:])]))
         body = file.read_bytes() if file.is_file() else b""
         tag = f'"{zlib.crc32(body)}"'
         status = (

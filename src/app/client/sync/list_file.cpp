@@ -566,7 +566,8 @@ class FileListing {
   }
 
   Note note_for(const Page& page, const Entry& own, bool is_withdrawn) const {
-    return {.collection = file_.collection,
+    const bool is_borrowed = file_.is_borrowed && own.live && own.note;
+    return {.collection = is_borrowed ? own.note->collection : file_.collection,
             .place = file_.place,
             .file_bytes = file_.bytes,
             .since = own.note ? own.note->since : now_.run.number,
@@ -577,7 +578,7 @@ class FileListing {
             .is_moving = !own.live && own.note && own.note->is_moving,
             .is_gone = was_deleted(own),
             .texts_when_gone = awaits_return(own) ? last_texts(own) : Texts(),
-            .claims = claims_for(page, own),
+            .claims = is_borrowed ? own.note->claims : claims_for(page, own),
             .gone_since = was_deleted(own) ? own.note->gone_since : 0,
             .subfolders = file_.subfolders};
   }

@@ -401,12 +401,51 @@ class Orphans {
     }
   }
 
-  void require_no_hiding_place() const {
+  // One of these URLs that may serve a placeholder for a picture which the run of that number has listed. Null if none
+  // may, or if they have not been signed anew since.
+  const File* placeholder_among(const std::vector<const File*>& urls, uint64_t run) const {
+    const auto is_as_old = [&](const Entry& entry) { return entry.live && entry.note && entry.note->since <= run; };
+    const auto is_of_that_run = [&](const Entry& entry) {
+      return entry.note && entry.note->since == run && entry.was_listed() && !entry.is_removed();
+    };
+    std::map<ImageId, size_t> showing;
+    const File* suspect = nullptr;
+    for (const File* url : urls) {
+      if (any(holdings_.named(tag_of(url->name)), is_as_old)) {
+        return nullptr;
+      }
+      const auto has_spread = [&](ImageId image) {
+        return ++showing[image] > 1 && showing[image] > those(holdings_.of(image), is_of_that_run).size();
+      };
+      if (url->is_blank || (url->pages.size() == 1 && has_spread(url->pages.front().id))) {
+        suspect = url;
+      }
+    }
+    return suspect;
+  }
+
+  // Where several URLs differ only in their query, nothing tells which of them has a listing's row now.
+  void require_no_placeholder() {
+    std::set<std::pair<std::string_view, uint64_t>> judged;
+    for (const Orphan& orphan : orphans_) {
+      const std::string_view path = without_hidden_query(orphan.entry->live->name);
+      const uint64_t run = orphan.entry->note->since;
+      if (!orphan.doubt.is_null() || urls_named_[path].size() < 2 || !judged.emplace(path, run).second) {
+        continue;
+      }
+      if (const File* url = placeholder_among(urls_named_[path], run)) {
+        refuse(fmt::format("{} may serve a placeholder for a missing picture. If it does not, add --force", url->name));
+      }
+    }
+  }
+
+  void require_no_hiding_place() {
     const auto may_go = [](const Orphan& orphan) { return orphan.doubt.is_null(); };
     if (options_.deletes_despite_doubts || std::ranges::none_of(orphans_, may_go)) {
       return;
     }
     require_all_files_known(selection_, holdings_);
+    require_no_placeholder();
     if (!blind_spot_.empty()) {
       refuse(fmt::format("{} is empty or a link, so its disk may only be away. If its files are gone, add --force",
                          as_utf8(blind_spot_.string())));

@@ -50,6 +50,8 @@ struct File {
   std::vector<uint64_t> subfolders;
   uint64_t bytes = 0;
   bool is_remote = false;
+  // It is a URL of an undo file, which puts texts back and leaves the listing to the manifests that have it.
+  bool is_borrowed = false;
   // Another picture in its format would hardly have the same length.
   bool is_compressed = false;
   // None if it was not read.

@@ -8,6 +8,7 @@
 #include "app/client/remote/iiif.h"
 #include "app/client/sync/places.h"
 #include "app/client/sync/situation.h"
+#include "app/client/sync/undo_file.h"
 #include "app/http/text.h"
 
 namespace mosaic::app::client::sync {
@@ -165,6 +166,7 @@ File Selection::file_for(size_t position, const ManifestRow* row) const {
             .manifest = manifest_,
             .subfolders = subfolders_above(naming_by_rows_ && !is_remote ? input.name : ""),
             .is_remote = is_remote,
+            .is_borrowed = is_remote && has_undo_file_,
             .is_compressed = !is_remote && is_compressed_without_checksum(input.path)};
   std::ranges::transform(kLabelTexts, file.given.begin(), [&](const auto& field) {
     const std::optional<std::string>& by_flag = options_.label.*field.second;
@@ -191,6 +193,7 @@ void Selection::take_manifest(Batch& batch) {
         "--delete knows a manifest by its path, and this one has another each time; save it as a file");
   }
   manifest_ = place_of(options_.manifest);
+  has_undo_file_ = is_undo_file(options_.manifest);
   manifest_time_ = fs::last_write_time(options_.manifest);
   other_naming_ = naming_ + std::string(2, '\0') + resolved_file(options_.manifest).string();
   if (std::ranges::any_of(manifest.rows, [](const ManifestRow& row) { return !row.label.name.empty(); })) {

@@ -117,6 +117,7 @@ class Selection {
   std::set<Place> predecessors_;
   std::filesystem::file_time_type manifest_time_;
   bool has_bad_rows_ = false;
+  bool has_undo_file_ = false;
   // Nothing if no row has a name.
   std::optional<Naming> naming_by_rows_;
   std::map<Collection, WholeFolder> whole_folders_;

@@ -9,11 +9,14 @@
 
 #include "app/client/csv.h"
 #include "app/client/output.h"
+#include "app/client/sync/places.h"
 #include "app/user_folders.h"
 #include "runtime/real/folders.h"
 
 namespace mosaic::app::client::sync {
 namespace {
+
+constexpr std::string_view kFolderName = "undo";
 
 std::string table_of(const std::vector<UndoRow>& rows) {
   const bool has_names = std::ranges::any_of(rows, [](const UndoRow& row) { return !row.name.empty(); });
@@ -35,8 +38,14 @@ std::string table_of(const std::vector<UndoRow>& rows) {
 
 }  // namespace
 
+bool is_undo_file(const std::filesystem::path& manifest) {
+  const std::filesystem::path folder = resolved_file(manifest).parent_path();
+  // Only then must the user have a home folder.
+  return folder.filename() == kFolderName && folder == resolved(user_state_folder() / kFolderName);
+}
+
 void save_undo_file(const std::vector<UndoRow>& rows) {
-  const std::filesystem::path folder = user_state_folder() / "undo";
+  const std::filesystem::path folder = user_state_folder() / kFolderName;
   std::filesystem::create_directories(folder);
   constexpr std::string_view kEnding = ".csv";
   std::string path = folder / fmt::format("{:%F-%H%M%S}-XXXXXX{}", fmt::localtime(std::time(nullptr)), kEnding);

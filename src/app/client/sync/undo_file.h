@@ -21,5 +21,7 @@ struct UndoRow {
 
 // The file is on the disk when this returns, and its path on standard error. Throws std::runtime_error.
 void save_undo_file(const std::vector<UndoRow>& rows);
+// By the folder in which it lies.
+bool is_undo_file(const std::filesystem::path& manifest);
 
 }  // namespace mosaic::app::client::sync
