@@ -47,7 +47,8 @@ std::string head_of(const PeerUrl& peer, const ClientRequest& request, const std
     head += fmt::format("Content-Type: {}\r\n", request.content_type);
   }
   if (!request.not_after.empty()) {
-    head += fmt::format("Mosaic-Not-After: {}\r\nMosaic-Try: {}\r\n", request.not_after, request.try_id);
+    head += fmt::format("Mosaic-Not-After: {}\r\n", request.not_after);
+    head += request.try_id.empty() ? "" : fmt::format("Mosaic-Try: {}\r\n", request.try_id);
   }
   if (!token.empty()) {
     head += fmt::format("Authorization: Bearer {}\r\n", token);

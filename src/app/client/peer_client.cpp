@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 #include <random>
 #include <set>
 #include <thread>
@@ -25,6 +26,13 @@ bool is_ordered_write(const ClientRequest& request) {
   const auto is_target = [&](std::string_view route) { return request.target.starts_with(route); };
   return request.method != "GET" &&
          (is_target("/v1/images") || is_target("/v1/listings") || is_target("/v1/notes") || is_target("/v1/restore"));
+}
+
+// These have a limit but no try's id, since comparing ids needs the ranges that `recover` is to rebuild.
+bool is_operation(const ClientRequest& request) {
+  constexpr auto kRoutes =
+      std::to_array<std::string_view>({"/v1/orders", "/v1/leave", "/v1/recover", "/v1/upgrade", "/v1/vocabulary"});
+  return request.method == "POST" && std::ranges::count(kRoutes, request.target) > 0;
 }
 
 // A peer refuses, before it does anything, a write that has no limit by its own clock.
@@ -96,7 +104,7 @@ ClientResponse PeerClient::try_write(ClientRequest request) {
     }
   }
   std::random_device random;
-  request.try_id = fmt::format("{:08x}{:08x}", random(), random());
+  request.try_id = is_operation(request) ? "" : fmt::format("{:08x}{:08x}", random(), random());
   ClientResponse response = write_by_known_clocks(request);
   // Such a refusal says nothing of load, and brings one more clock.
   for (size_t learned = 0; learned < PeerClocks::kMostRuns && was_for_other_clocks(request, response); ++learned) {
@@ -111,7 +119,8 @@ ClientResponse PeerClient::write_by_known_clocks(ClientRequest& request) {
   request.not_after = clocks_.not_after(limit);
   ClientResponse response = exchange(request);
   was_repeated_ |= response.was_sent_twice;
-  if (response.busy() && SteadyClock::now() > limit) {
+  // An operation need only begin in time.
+  if (response.busy() && SteadyClock::now() > (is_operation(request) ? limit + response.time_at_peer : limit)) {
     // The line may be too slow for that time.
     write_time_ = std::min<SteadyClock::duration>(2 * (SteadyClock::now() - began), request.timeout);
   }
@@ -133,7 +142,8 @@ ClientResponse PeerClient::fetch(const ClientRequest& request) {
   };
   const auto try_once = [&] {
     const SteadyClock::duration allowed = write_time_;
-    ClientResponse response = is_ordered_write(request) ? try_write(request) : exchange(request);
+    ClientResponse response =
+        is_ordered_write(request) || is_operation(request) ? try_write(request) : exchange(request);
     // A write that was given too little time says nothing of the network. That time has a bound, so this ends.
     began = write_time_ > allowed ? SteadyClock::now() : began;
     return response;

@@ -67,7 +67,8 @@ class PeerClient {
 
   bool answers();
   // The body of a 200 answer, which must have `field` if that is given, since a proxy may answer with JSON of its own.
-  // Once it has returned or thrown, no try of a write to listings or notes can override a later write.
+  // Once it has returned or thrown, no try of a write to listings or notes can override a later write, and no
+  // order, import or other operation can begin.
   Json call(const ClientRequest& request, const char* field = nullptr);
   // The same for a write, whose answer must have `"saved": true`. Returns the other fields.
   Json save(const ClientRequest& request);
