@@ -3,6 +3,7 @@
 import functools
 import itertools
 import json
+import os
 import re
 import shutil
 import struct
@@ -427,6 +428,26 @@ def test_flawed_files_are_named_and_their_whole_parts_restored(site):
     assert new.call("POST", "/v1/restore", whole[:1000], anonymous=True).status == 401
     assert new.call("GET", "/v1/backup", part=0, anonymous=True).status == 401
     assert new.call("GET", "/v1/backup", part=0, after="ff" * 8).status == 400
+
+
+def test_a_backup_whose_pages_fail_while_it_is_read_is_named(site):
+    old, *_ = peers = site.found(3)
+    saved = old.save_numbered(range(20))
+    old.must("backup", "failing")
+    kill(peers)
+    new, *_ = site.found(3)
+    half = Path("failing").stat().st_size // 2
+
+    # The kernel reports a page past a file's end as it does a bad sector.
+    def answer(request):
+        if request.is_write():
+            os.truncate("failing", half)
+        return request.send_to(new)
+
+    with proxying(answer) as url:
+        done = command("restore", "failing", "--jobs", 1, "--peer", url)
+    assert done.returncode == 1 and "failing is cut off" in done.stderr
+    assert 5 < sum(each(new.has, saved.values())) < 15
 
 
 # Beside full disks, damage and deaths, a backup or a restore succeeds whole, or says that it did not.

@@ -1,6 +1,7 @@
 #include "app/client/backup_sources.h"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <boost/interprocess/file_mapping.hpp>
@@ -9,6 +10,7 @@
 #include "dht/consensus/lineage.h"
 #include "members/block_history.h"
 #include "members/papers.h"
+#include "runtime/real/mapping_faults.h"
 #include "runtime/simulated/world.h"
 #include "search/archive/archive_file.h"
 #include "search/archive/blocked_items.h"
@@ -26,20 +28,25 @@ class Mapping final : public MappedFile {
     namespace ipc = boost::interprocess;
     try {
       const ipc::file_mapping opened(file.c_str(), ipc::read_only);
-      if (!fs::is_regular_file(file)) {
+      struct stat status{};
+      if (fstat(opened.get_mapping_handle().handle, &status) != 0 || !S_ISREG(status.st_mode)) {
         throw UnreadableFile(fmt::format("cannot read {}: it is not a plain file", file.string()));
       }
-      if (!fs::is_empty(file)) {
+      if (status.st_size > 0) {
         region_ = ipc::mapped_region(opened, ipc::read_only);
+        real::watch_mapping(bytes(), file, status.st_ino);
       }
     } catch (const ipc::interprocess_exception& error) {
       throw UnreadableFile(fmt::format("cannot read {}: {}", file.string(), error.what()));
     }
   }
+  Mapping(const Mapping&) = delete;
+  Mapping& operator=(const Mapping&) = delete;
+  ~Mapping() override { real::forget_mapping(bytes()); }
 
   std::string_view bytes() const override { return {static_cast<char*>(region_.get_address()), region_.get_size()}; }
   void expect_scattered_reads() const override {}
-  void expect_unchecked_reads() const override {}
+  void expect_unchecked_reads() const override { real::forbid_zeros_in(bytes()); }
   void read_ahead(std::string_view /*part*/) const override {}
   bool is_cached(const char* /*byte*/) const override { return true; }
 

@@ -11,6 +11,7 @@
 #include "app/client/output.h"
 #include "app/client/progress.h"
 #include "app/client/side_by_side.h"
+#include "runtime/real/mapping_faults.h"
 #include "search/archive/archive_file.h"
 #include "search/archive/blocked_items.h"
 #include "search/archive/latest_listings.h"
@@ -193,6 +194,8 @@ class Restore {
 }  // namespace
 
 bool restore_backups(const PeerOptions& peer, const RestoreOptions& options) {
+  real::handle_mapping_faults(
+      "The restore is unfinished. Give the command again, with another copy if you have one.\n");
   std::vector<std::filesystem::path> sources;
   for (const std::filesystem::path& path : options.paths) {
     // A mistyped path should stop it now, and not after hours.

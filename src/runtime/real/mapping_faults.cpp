@@ -35,6 +35,7 @@ struct Watched {
 
 struct Watch {
   std::mutex mutex;
+  std::string_view advice;
   // By their starts.
   std::map<const char*, Watched> mappings;
 };
@@ -107,9 +108,8 @@ void on_fault(int signal, siginfo_t* fault, void* /*context*/) {
         }
         print("mosaic: cannot read ");
         print(mapping.file.native());
-        print(
-            ": the disk is failing. The file was left as it is. If it stays unreadable on a sound disk, delete it and "
-            "start the peer again, and other peers will supply what it held.\n");
+        print(": the disk is failing. The file was left as it is. ");
+        print(watch().advice);
       }
     }
   }
@@ -119,8 +119,9 @@ void on_fault(int signal, siginfo_t* fault, void* /*context*/) {
 
 }  // namespace
 
-void handle_mapping_faults() {
-  std::ignore = watch();
+void handle_mapping_faults(std::string_view advice) {
+  const std::lock_guard lock(watch().mutex);
+  watch().advice = advice;
   struct sigaction action{};
   action.sa_sigaction = on_fault;
   action.sa_flags = SA_SIGINFO | SA_NODEFER;

@@ -100,7 +100,9 @@ Process::Process(const Options& options) : parts_(std::make_unique<Parts>(option
   // Left to adapt, glibc raises these limits to 32 MiB and more, and keeps the buffers of every merge for good.
   mallopt(M_MMAP_THRESHOLD, 128 << 10);
   mallopt(M_TRIM_THRESHOLD, 1 << 20);
-  handle_mapping_faults();
+  handle_mapping_faults(
+      "If it stays unreadable on a sound disk, delete it and start the peer again, and other peers will supply what it "
+      "held.\n");
   if (const size_t granted = parts_->socket.receive_buffer_bytes(); granted < UdpSocket::kBufferBytes) {
     parts_->log.warn(fmt::format(
         "the kernel gives the socket only {} KiB, so a large network's bursts of replies can overflow it and "
