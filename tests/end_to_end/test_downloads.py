@@ -3,6 +3,7 @@
 import gzip
 import json
 import os
+import signal
 import subprocess
 import threading
 import time
@@ -11,7 +12,10 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import pytest
+from system.marks import open_bug, require
 from test_syncs import scan  # noqa: F401
+
+from local_network import PROGRAM
 
 # ruff: noqa: F811
 
@@ -101,6 +105,25 @@ def test_a_password_goes_to_its_own_host_alone(peer, site, picture, monkeypatch,
     site.pages["/3"] = 200, {}, picture(1)
     id_at(peer, site.url.replace("//", "//ann:secret@") + "/1")
     assert [request.path for request in site.requests if request.headers["Authorization"]] == ["/1", "/2"]
+
+
+def test_a_password_follows_an_absolute_redirect_within_its_site(peer, site, picture):
+    with serving() as stranger:
+        site.pages["/1"] = 302, {"Location": f"{site.url}/2"}, b""
+        site.pages["/2"] = 302, {"Location": f"{stranger.url}/3"}, b""
+        stranger.pages["/3"] = 302, {"Location": f"{site.url}/4"}, b""
+        site.pages["/4"] = 200, {}, picture(1)
+        id_at(peer, site.url.replace("//", "//ann:secret@") + "/1")
+    assert [one.path for one in site.requests + stranger.requests if one.headers["Authorization"]] == ["/1", "/2"]
+
+
+def test_a_cookie_lasts_for_the_redirects_of_one_url_and_goes_to_its_own_host(peer, site, picture):
+    site.pages["/1"] = 302, {"Location": f"http://localhost:{site.server_port}/2", "Set-Cookie": "a=1; HttpOnly"}, b""
+    site.pages["/2"] = 302, {"Location": f"{site.url}/3"}, b""
+    site.pages["/3"] = 200, {"Last-Modified": MONDAY}, picture(1)
+    for _ in range(2):
+        id_at(peer, f"{site.url}/1")
+    assert [request.headers["Cookie"] for request in site.requests] == [None, None, "a=1"] * 2
 
 
 def test_the_password_of_a_iiif_document_goes_to_its_own_site_alone(peer, site, picture):
@@ -232,6 +255,50 @@ def test_a_damaged_copy_in_the_cache_is_fetched_again(peer, site, picture, start
     assert id_at(peer, f"{site.url}/1") == sound
 
 
+def cached():
+    return sorted(file for file in Path("cache").glob("*/fetched-*/*") if not file.suffix)
+
+
+def read_rows(peer, site, table, *paths, only=()):
+    Path(table).write_text("file,title\n" + "".join(f"{site.url}{path},Oak\n" for path in paths))
+    peer.run("publish", "--dry-run", "--manifest", table, *only)
+
+
+def test_the_cache_drops_the_urls_that_a_manifest_has_dropped_and_no_others(peer, site, picture):
+    site.pages = {f"/get?{query}": (200, {"ETag": '"1"'}, picture(1)) for query in ("a", "b", 1, 2, 3)}
+    for signature in (1, 2, 3):
+        read_rows(peer, site, "other.csv", "/get?a", "/get?b", only=[f"{site.url}/get?a"] * (signature == 2))
+        read_rows(peer, site, "signed.csv", f"/get?{signature}")
+    assert (len(cached()), downloads(site)) == (3, 5)
+
+
+def test_the_cache_drops_what_is_long_unused(peer, site, picture):
+    site.pages = {f"/{number}": (200, {"ETag": '"1"'}, picture(number)) for number in (1, 2, 3)}
+    read_rows(peer, site, "once.csv", "/1")
+    id_at(peer, f"{site.url}/2"), id_at(peer, f"{site.url}/3")
+    for days, left in ((32, 3), (50, 1)):
+        for file in Path("cache").rglob("*"):
+            os.utime(file, (time.time() - days * 86400,) * 2)
+        id_at(peer, f"{site.url}/2")
+        assert (len(cached()), downloads(site)) == (left, 3)
+
+
+def test_a_download_stays_while_its_command_runs_and_goes_once_that_is_killed(peer, site, picture):
+    is_asked, is_over = threading.Event(), threading.Event()
+    site.pages = {"/1": (200, {}, picture(1)), "/slow": lambda _: (is_asked.set() or is_over.wait() and 500, {}, b"")}
+    Path("m.csv").write_text(f"file,title\n{site.url}/slow,Oak\n")
+    with subprocess.Popen([PROGRAM, "publish", "--dry-run", "--manifest", "m.csv", "--peer", peer.url]) as command:
+        try:
+            assert is_asked.wait(60)
+            read_rows(peer, site, "m.csv", "/1")
+            assert len(cached()) == 2
+        finally:
+            command.kill()
+            is_over.set()
+    read_rows(peer, site, "m.csv", "/1")
+    assert len(cached()) == 1
+
+
 def test_a_compressed_answer_is_decoded(peer, site, picture):
     site.pages["/1"] = 200, {"Content-Encoding": "gzip"}, gzip.compress(picture(1))
     assert id_at(peer, f"{site.url}/1") == id_at(peer, "1.tif")
@@ -279,3 +346,13 @@ def test_a_picture_that_rots_on_its_server_replaces_nothing(peer, site, picture)
     peer.run("publish", "--manifest", "m.csv")
     site.pages["/rotting"] = 200, {}, rotten
     assert "damaged" in refusal_of(peer, "--manifest", "m.csv", "--replace")
+
+
+@open_bug("killed-command-leaves-files")
+def test_a_killed_search_leaves_no_download(peer, site, tmp_path):
+    (folder := tmp_path / "temporary").mkdir()
+    site.pages["/1"] = lambda _: (command.kill() or 500, {}, b"")
+    environment = {**os.environ, "TMPDIR": str(folder)}
+    command = subprocess.Popen([PROGRAM, "search", f"{site.url}/1", "--peer", peer.url], env=environment)
+    require(command.wait() == -signal.SIGKILL, "the kill")
+    assert list(folder.iterdir()) == []

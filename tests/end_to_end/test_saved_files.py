@@ -2,10 +2,12 @@
 
 import os
 import re
+import signal
 import stat
 import subprocess
 from pathlib import Path
 
+from proxy import proxying
 from test_syncs import client, peer, scan  # noqa: F401
 
 from local_network import PROGRAM
@@ -52,3 +54,15 @@ def test_no_separator_makes_a_formula_of_a_text_and_a_manifest_gives_it_back(pee
     Path("list.csv").write_text(table)
     assert peer.ask("publish", "f", "--manifest", "list.csv")["counts"] == {"unchanged": 1}
     assert next(client.listings()).title == title
+
+
+def test_a_killed_backup_leaves_no_file(peer, tmp_path):
+    def answer(request):
+        return command.kill() if request.target.startswith("/v1/backup") else request.send_to(peer)
+
+    (folder := tmp_path / "saved").mkdir()
+    with proxying(answer) as url:
+        environment = {**os.environ, "MOSAIC_TOKEN": peer.token}
+        command = subprocess.Popen([PROGRAM, "backup", folder / "all", "--peer", url], env=environment)
+        assert command.wait() == -signal.SIGKILL
+    assert list(folder.iterdir()) == []

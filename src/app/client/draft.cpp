@@ -37,10 +37,19 @@ fs::path name_for_draft_of(const fs::path& file) {
   return file.parent_path() / (file.filename().string().substr(0, NAME_MAX - suffix.size()) + suffix);
 }
 
+// The only way for a user to give a nameless file a name.
+constexpr const char* kOwnDescriptors = "/proc/self/fd";
+
 }  // namespace
 
 Draft::Draft(fs::path file, mode_t mode) : file_(std::move(file)), name_(name_for_draft_of(file_)) {
-  const int descriptor = open(name_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode);
+  int descriptor = access(kOwnDescriptors, X_OK) == 0
+                       ? open(file_.parent_path().c_str(), O_WRONLY | O_TMPFILE | O_CLOEXEC, mode)
+                       : -1;
+  if (descriptor < 0) {
+    is_nameless_ = false;
+    descriptor = open(name_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode);
+  }
   stream_.reset(descriptor < 0 ? nullptr : fdopen(descriptor, "w"));
   require_written(stream_ != nullptr, file_);
 }
@@ -60,9 +69,16 @@ void Draft::share_as(const struct stat& other) {
 }
 
 void Draft::finish() {
-  require_written(std::fflush(stream_.get()) == 0 && fsync(fileno(stream_.get())) == 0 &&
-                      std::rename(name_.c_str(), file_.c_str()) == 0,
-                  file_);
+  const int descriptor = fileno(stream_.get());
+  require_written(std::fflush(stream_.get()) == 0 && fsync(descriptor) == 0, file_);
+  if (is_nameless_) {
+    const std::string link = fmt::format("{}/{}", kOwnDescriptors, descriptor);
+    // Some file systems make a file durable only once it has a name.
+    require_written(
+        linkat(AT_FDCWD, link.c_str(), AT_FDCWD, name_.c_str(), AT_SYMLINK_FOLLOW) == 0 && fsync(descriptor) == 0,
+        file_);
+  }
+  require_written(std::rename(name_.c_str(), file_.c_str()) == 0, file_);
   real::sync_folder(file_.parent_path());
 }
 

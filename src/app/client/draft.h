@@ -10,7 +10,8 @@
 
 namespace mosaic::app::client {
 
-// A file beside the one that it is to become. It is deleted unless it gets that far.
+// A file beside the one that it is to become. It is deleted unless it gets that far, and where the file system
+// allows, it has no name until then, so that a killed command leaves nothing.
 class Draft {
  public:
   // It has no permission that `mode` lacks. REQUIRES: `file` is absolute.
@@ -28,6 +29,7 @@ class Draft {
  private:
   std::filesystem::path file_;
   std::string name_;
+  bool is_nameless_ = true;
   std::unique_ptr<FILE, int (*)(FILE*)> stream_{nullptr, std::fclose};
 };
 

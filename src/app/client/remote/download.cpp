@@ -29,21 +29,21 @@ void require_permitted(const Link& link, const Destination& to) {
   }
 }
 
-std::string with_password(const Link& link) {
-  std::string_view rest = link.start;
+// With that of `source`, if both have the same scheme, host and port.
+std::string with_password(const std::string& url, std::string_view source) {
+  std::string_view rest = source;
   const std::string_view scheme = take_until(rest, "://");
   const std::string_view authority = rest.substr(0, rest.find_first_of("/?#"));
   const std::string site = fmt::format("{}://{}/", scheme, authority.substr(authority.rfind('@') + 1));
-  return link.url.starts_with(site) ? fmt::format("{}://{}/{}", scheme, authority, link.url.substr(site.size()))
-                                    : link.url;
+  return url.starts_with(site) ? fmt::format("{}://{}/{}", scheme, authority, url.substr(site.size())) : url;
 }
 
 // 203 is a proxy's 200.
 bool is_of_whole_file(const WebAnswer& answer) { return answer.status == 200 || answer.status == 203; }
 
 // `If-Modified-Since` would take an older file for the same.
-bool still_has_stamp(const Destination& to, const std::string& stamp) {
-  const WebAnswer head = ask_in_turn(to, {});
+bool still_has_stamp(const Destination& to, const std::string& stamp, const Cookies& cookies) {
+  const WebAnswer head = ask_in_turn(to, {.cookies = cookies});
   return is_of_whole_file(head) && head.stamp == stamp;
 }
 
@@ -86,16 +86,18 @@ bool Download::fetch(Link link, const Edition& known) {
   if (link.url.find(kHiddenQuery) != std::string::npos) {
     throw Rejected("bad_request", "this is a listing's name, whose query is hidden; give the picture's whole URL");
   }
+  Cookies cookies;
   for (size_t redirects = 0; redirects <= kMostRedirects && is_url(link.url); ++redirects) {
-    const Destination to = Destination::of(with_password(link));
+    const Destination to = Destination::of(with_password(link.url, link.start));
     link.may_reach_loopback &= to.is_loopback();
     require_permitted(link, to);
     is_trusted_ = link.is_trusted = link.is_trusted && to.is_on_own_network();
     const Edition here = known.address == hash64(to.url) ? known : Edition();
-    if (here.tag.empty() && !here.stamp.empty() && still_has_stamp(to, here.stamp)) {
+    if (here.tag.empty() && !here.stamp.empty() && still_has_stamp(to, here.stamp, cookies)) {
       return false;
     }
-    const WebAnswer answer = ask_in_turn(to, {.file = file(), .most_bytes = most_bytes_, .unless_tag = here.tag});
+    const WebAnswer answer =
+        ask_in_turn(to, {.file = file(), .most_bytes = most_bytes_, .unless_tag = here.tag, .cookies = cookies});
     if (answer.status == kNotModified && !here.tag.empty()) {
       return false;
     }
@@ -106,7 +108,8 @@ bool Download::fetch(Link link, const Edition& known) {
     if (answer.location.empty()) {
       reject_as_unfetched(answer.status == 0 ? answer.error : fmt::format("the server answers {}", answer.status));
     }
-    link.url = answer.location;
+    link.url = with_password(answer.location, to.url);
+    cookies = answer.cookies;
   }
   reject_as_unfetched("its redirects lead to no http or https address");
 }

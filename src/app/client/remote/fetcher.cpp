@@ -5,7 +5,6 @@
 #include <fstream>
 
 #include "app/client/draft.h"
-#include "app/user_folders.h"
 #include "runtime/hash.h"
 #include "vision/features_format.h"
 
@@ -26,8 +25,6 @@ struct Receipt {
                        edition.tag, edition.stamp);
   }
 };
-
-fs::path receipt_beside(fs::path copy) { return copy += ".receipt"; }
 
 uint64_t checksum_of(const fs::path& copy, const Receipt& receipt) {
   uint64_t checksum = hash64(receipt.text());
@@ -64,11 +61,9 @@ bool starts_as_compressed_without_checksum(const fs::path& file) {
 }  // namespace
 
 void Fetcher::refresh(InputFile& input, const Link& link, ExtractorPool& extractors) const {
-  const fs::path folder = user_cache_folder() / fmt::format("fetched-{}", vision::kFeaturesVersion);
-  const fs::path copy = folder / fmt::format("{:016x}{:016x}", hash64(link.url), hash64(link.url, 1));
-  fs::create_directories(folder);
+  const fs::path copy = cache_.file_for(link.url);
   Receipt receipt = trusts_cache_ ? receipt_for(copy) : Receipt();
-  if (Download download(folder); download.fetch(link, receipt.edition)) {
+  if (Download download(copy.parent_path()); download.fetch(link, receipt.edition)) {
     const fs::path file = download.file();
     receipt = {download.edition(), {fs::file_size(file), starts_as_compressed_without_checksum(file)}};
     if (const vision::Features features = read_image({.path = file}, extractors);

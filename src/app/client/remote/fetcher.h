@@ -4,18 +4,20 @@
 
 #include "app/client/input_files.h"
 #include "app/client/remote/download.h"
+#include "app/client/remote/fetch_cache.h"
 
 namespace mosaic::app::client {
 
 // Thread-safe.
 class Fetcher {
  public:
-  explicit Fetcher(bool trusts_cache) : trusts_cache_(trusts_cache) {}
+  Fetcher(FetchCache& cache, bool trusts_cache) : cache_(cache), trusts_cache_(trusts_cache) {}
 
   // Sets `copy` and `original` of `input` to what the URL has now. Throws Rejected.
   void refresh(InputFile& input, const Link& link, ExtractorPool& extractors) const;
 
  private:
+  FetchCache& cache_;
   bool trusts_cache_;
 };
 

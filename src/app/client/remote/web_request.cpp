@@ -76,6 +76,15 @@ std::string stamp_of(const Transfer& transfer) {
              : fmt::format("{} {}", modified, transfer.get<curl_off_t>(CURLINFO_CONTENT_LENGTH_DOWNLOAD_T));
 }
 
+Cookies cookies_of(const Transfer& transfer) {
+  const List list(transfer.get<curl_slist*>(CURLINFO_COOKIELIST), LIBCURL(curl_slist_free_all));
+  Cookies cookies;
+  for (const curl_slist* entry = list.get(); entry != nullptr; entry = entry->next) {
+    cookies.emplace_back(entry->data);
+  }
+  return cookies;
+}
+
 // Nothing if the body is to be decoded, and is not in the encoding that its header names.
 std::optional<WebAnswer> exchange_with(const Destination& to, const WebRequest& request, bool decodes) {
   const List addresses = list_of(fmt::format("{}:{}:{}", to.host, to.port, fmt::join(to.addresses, ",")));
@@ -97,6 +106,11 @@ std::optional<WebAnswer> exchange_with(const Destination& to, const WebRequest& 
     if (const std::optional<std::string> path = environment_value(variable)) {
       transfer.set(option, path->c_str());
     }
+  }
+  // The empty name turns cookies on, and reads no file.
+  transfer.set(CURLOPT_COOKIEFILE, "");
+  for (const std::string& cookie : request.cookies) {
+    transfer.set(CURLOPT_COOKIELIST, cookie.c_str());
   }
   transfer.set(CURLOPT_USERAGENT, "mosaic curl/" LIBCURL_VERSION);
   // A body that is compressed all the same is decoded.
@@ -134,7 +148,8 @@ std::optional<WebAnswer> exchange_with(const Destination& to, const WebRequest& 
                    .location = location != nullptr ? location : "",
                    .retry_after = std::chrono::seconds(transfer.get<curl_off_t>(CURLINFO_RETRY_AFTER)),
                    .tag = fits_in_a_header(transfer.header("ETag")) ? transfer.header("ETag") : "",
-                   .stamp = stamp_of(transfer)};
+                   .stamp = stamp_of(transfer),
+                   .cookies = cookies_of(transfer)};
 }
 
 }  // namespace

@@ -4,10 +4,14 @@
 #include <chrono>
 #include <filesystem>
 #include <string>
+#include <vector>
 
 #include "app/client/remote/destination.h"
 
 namespace mosaic::app::client {
+
+// In libcurl's own form, which says where each may be sent.
+using Cookies = std::vector<std::string>;
 
 struct WebRequest {
   // Gets the decoded body. With none, only the head is asked for.
@@ -15,6 +19,7 @@ struct WebRequest {
   size_t most_bytes = 0;
   // The `ETag` of a body that is not wanted.
   std::string unless_tag;
+  Cookies cookies;
 };
 
 struct WebAnswer {
@@ -29,6 +34,8 @@ struct WebAnswer {
   std::string tag;
   // The body's date and length. Empty if another body might have the same.
   std::string stamp;
+  // Those of the request, as the answer has changed them.
+  Cookies cookies;
 };
 
 // Connects to no other address than those of `to`, if it has any, or a proxy. Follows no redirect.

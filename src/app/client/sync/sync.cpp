@@ -24,6 +24,13 @@ namespace {
 // A plan is made anew when a file fails, or when someone else has changed a listing.
 constexpr size_t kMostPlans = 8;
 
+// Empty if it has no lasting name.
+std::string source_of_urls(const PublishOptions& options) {
+  std::error_code ignored;
+  return std::filesystem::is_regular_file(options.manifest, ignored) ? resolved_file(options.manifest).string()
+                                                                     : options.iiif;
+}
+
 class Sync {
  public:
   Sync(Selection& selection, const PublishOptions& options, const PeerOptions& peer, Batch& batch)
@@ -51,6 +58,7 @@ class Sync {
     if (!options_.dry_run && (unchecked_era_ || (options_.force && !selection_.whole_folders().empty()))) {
       mend_notes(selection_, survey_, *scout_, workers_, unchecked_era_);
     }
+    cache_.tidy(has_met_all_urls());
     settle_orphans(selection_, plan_, survey_, looks_, options_, workers_, batch_);
   }
 
@@ -64,6 +72,12 @@ class Sync {
     // The images whose records have changed since they were read.
     std::vector<ImageId> overtaken;
   };
+
+  bool has_met_all_urls() const {
+    return std::ranges::any_of(selection_.whole_folders(), [](const auto& whole) {
+      return whole.second.is_of_urls && whole.second.unreadable_part.empty();
+    });
+  }
 
   // Those whose listings matter under any name: as orphans, or as rivals for a rescan.
   std::set<Collection> collections_to_survey() const {
@@ -375,7 +389,8 @@ class Sync {
   Batch& batch_;
   const PublishOptions& options_;
   Workers workers_;
-  Fetcher fetcher_{!options_.force};
+  FetchCache cache_{source_of_urls(options_)};
+  Fetcher fetcher_{cache_, !options_.force};
   Run run_;
   Survey survey_;
   // They need the token, and a dry run does not.
