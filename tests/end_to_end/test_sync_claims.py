@@ -1,5 +1,6 @@
 """Whose a listing is, where folders, copies of folders and manifests overlap."""
 
+import json
 import os
 import shutil
 import subprocess
@@ -10,6 +11,7 @@ import pytest
 from proxy import before_first_write, proxying
 from system.marks import open_bug
 from test_mirroring import ALL, edit, folder, names, titles, write_manifest, write_names  # noqa: F401
+from test_remote_pictures import site  # noqa: F401
 from test_syncs import client, has_thumbnail, peer, scan  # noqa: F401
 
 from local_network import PROGRAM, mosaic
@@ -183,3 +185,13 @@ def test_the_row_of_a_deleted_file_publishes_no_namesake(peer, client, scan, col
     Path("m.csv").write_text(Path("m.csv").read_text().replace("1.tif", "loans/1.tif"))
     peer.run(*sync)
     assert client.search("f/loans/1.tif").results[0].match == "identical"
+
+
+@pytest.mark.parametrize("password", ["old", pytest.param("new", marks=open_bug("iiif-password-is-part-of-its-place"))])
+def test_a_dropped_canvas_goes_whatever_the_password(peer, client, site, password):
+    for secret, numbers in (("old", (1, 2, 3)), (password, (2, 3))):
+        bodies = [{"id": f"{site.url}/{number}.tif", "type": "Image"} for number in numbers]
+        canvases = [{"items": [{"items": [{"body": body}]}]} for body in bodies]
+        Path("www/book").write_text(json.dumps({"type": "Manifest", "items": canvases}))
+        peer.run("publish", "--iiif", site.url.replace("//", f"//me:{secret}@") + "/book", "--delete")
+    assert names(client) == [f"{site.url}/2.tif", f"{site.url}/3.tif"]
