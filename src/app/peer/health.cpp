@@ -87,7 +87,7 @@ std::vector<dht::PeerInfo> silent_peers(const dht::Status& status) {
   return silent;
 }
 
-// New peers cannot stand in for lost ones without a quorum to admit them.
+// New peers cannot stand in for lost ones without a quorum to admit them, and a slow peer may have the last copy.
 void name_peers(Health& health, size_t peers, bool may_lack_quorum) {
   if (!health.gone.empty()) {
     health.add(
@@ -103,9 +103,12 @@ void name_peers(Health& health, size_t peers, bool may_lack_quorum) {
                            the_peers(health.full, "is", "are")));
   }
   if (!health.slow.empty()) {
+    const std::string advice = may_lack_quorum
+                                   ? fmt::format("but keep {} running", it_or_them(health.slow))
+                                   : fmt::format("or take {} out with `mosaic leave`", it_or_them(health.slow));
     health.add(state_with_troubled(health.slow.count, peers, peers),
-               fmt::format("{} slow. Check the line, disk and processor there, or take {} out with `mosaic leave`.",
-                           the_peers(health.slow, "is", "are"), it_or_them(health.slow)));
+               fmt::format("{} slow. Check the line, disk and processor there, {}.",
+                           the_peers(health.slow, "is", "are"), advice));
   }
 }
 

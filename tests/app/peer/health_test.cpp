@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "dht/consensus/lineage.h"
 #include "runtime/simulated/world.h"
 #include "tests/app/peer/absent_network.h"
@@ -16,6 +18,10 @@ struct Watched {
     others.found();
   }
   std::string_view state() { return watch.assess().state_name(); }
+  bool says(std::string_view words) {
+    return std::ranges::any_of(watch.assess().reasons,
+                               [&](const std::string& reason) { return reason.find(words) != std::string::npos; });
+  }
   // In each of the first teams.
   void lose(size_t holders, size_t teams) {
     for (size_t peer = 0; peer < teams * dht::kHolders; ++peer) {
@@ -81,6 +87,16 @@ TEST(HealthByShares, AmongHundredsEveryPeerCounts) {
   EXPECT_EQ(network.state(), "degraded");
   network.declare({.stalled = true}, 1);
   EXPECT_EQ(network.state(), "unavailable");
+}
+
+TEST(HealthAdvice, ASlowPeerIsToldToStayWhileARangeIsStuck) {
+  Watched network(900);
+  network.declare({.slow = true}, 1);
+  EXPECT_TRUE(network.says("mosaic leave"));
+  network.lose(3, 1);
+  EXPECT_EQ(network.watch.assess().copies, 1);
+  EXPECT_TRUE(network.says("is slow"));
+  EXPECT_FALSE(network.says("mosaic leave"));
 }
 
 }  // namespace
