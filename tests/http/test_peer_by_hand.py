@@ -1,5 +1,6 @@
 """`mosaic init`, `peer` and `key`, without `mosaic cluster`."""
 
+import base64
 import contextlib
 import http.client
 import json
@@ -126,6 +127,26 @@ def test_the_right_to_found_is_used_up_expires_and_can_be_renewed(operator, tmp_
     operator.stop("old")
 
     assert operator.found()[0] == invite
+
+
+def test_a_folder_brings_no_key_from_an_abandoned_founding_into_the_next(operator, tmp_path):
+    abandoned = operator.init("old")
+    secret = base64.urlsafe_b64decode(abandoned.removeprefix("mosaic1-") + "==")[4:36]
+
+    def has_that_key(name):
+        orders = tmp_path / name / "orders"
+        return orders.exists() and secret in orders.read_bytes()
+
+    operator.start("old")
+    operator.start("b", "--join", abandoned)
+    wait_for(lambda: has_that_key("b"), "the key to be saved")
+    assert [operator.stop(name) for name in ("old", "b")] == [0, 0]
+
+    invite = operator.init("a")
+    returned = operator.start("b", "--join", invite)
+    assert not has_that_key("b")
+    wait_until_ready(operator.start("a"), returned, operator.start("c", "--join", invite))
+    assert not any(map(has_that_key, "abc"))
 
 
 def test_a_client_from_a_config_file_holds_nothing_and_has_its_own_key(operator, descriptors, tmp_path):

@@ -11,6 +11,7 @@
 
 #include "app/base64.h"
 #include "app/peer/secret_files.h"
+#include "members/papers.h"
 #include "runtime/hash.h"
 #include "runtime/real/folders.h"
 #include "search/hex.h"
@@ -185,6 +186,11 @@ void set_has_left(const std::filesystem::path& data, bool left) {
 
 void mark_as_expelled(const std::filesystem::path& data) {
   make_mark(data / kExpelledFileName);
+  real::sync_folder(data);
+}
+
+void forget_orders(const std::filesystem::path& data) {
+  std::filesystem::remove(data / members::Papers::kFileName);
   real::sync_folder(data);
 }
 

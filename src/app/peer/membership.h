@@ -75,6 +75,8 @@ struct Membership {
   std::string first_order;
   // The one by which it joined, if this start has given another. It is not saved.
   std::optional<Invite> earlier_invite;
+  // The folder never joined, and had another network's invite until this start. Nor is this saved.
+  bool abandons_a_founding = false;
 
   members::Credentials credentials(bool is_client) const;
 
@@ -98,6 +100,8 @@ bool was_expelled(const std::filesystem::path& data);
 // Durable on return. They throw std::runtime_error.
 void set_has_left(const std::filesystem::path& data, bool left);
 void mark_as_expelled(const std::filesystem::path& data);
+// Likewise. For a folder that never joined, before it saves another network's invite: the orders hold the old key.
+void forget_orders(const std::filesystem::path& data);
 
 class DamagedMembership : public std::runtime_error {
  public:

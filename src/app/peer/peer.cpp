@@ -56,7 +56,9 @@ Membership find_membership(const PeerSettings& settings) {
   }
   const Invite invite = require_invite("--join", settings.invite);
   if (!membership || (membership->invite.door_key() != invite.door_key() && !membership->joined)) {
-    return {.invite = invite, .publisher = membership ? membership->publisher : std::nullopt};
+    return {.invite = invite,
+            .publisher = membership ? membership->publisher : std::nullopt,
+            .abandons_a_founding = membership.has_value()};
   }
   if (membership->invite.door_key() != invite.door_key()) {
     throw std::runtime_error(
@@ -304,6 +306,9 @@ std::optional<NextRun> run_once(PeerSettings settings, bool stands_by, Router& r
   real::Process process(
       {.data = settings.data, .listen = listen, .impairment = settings.impairment, .cores = settings.cores});
   Runtime& runtime = process.runtime();
+  if (membership.abandons_a_founding) {
+    forget_orders(settings.data);
+  }
   boost::asio::signal_set signals(process.io(), SIGTERM, SIGINT);
   std::optional<NextRun> next_run;
   bool must_end = false;
