@@ -279,6 +279,30 @@ TEST(ExtractionQueue, GivesAModestClientTheRoomOfAFlood) {
   EXPECT_EQ(order, (std::vector<std::string>{"more flood", "modest", "flood"}));
 }
 
+TEST(ExtractionQueue, TheTokensPicturesKeepTheirRoomAndOneOtherWaitsBesideThem) {
+  for (const app::ExtractionQueueOptions& options :
+       {app::ExtractionQueueOptions{.max_processes = 1, .max_waiting_pictures = 3},
+        {.max_processes = 1, .max_waiting_bytes = 3}}) {
+    std::latch worker_held(1);
+    std::latch release(1);
+    app::ExtractionQueue queue(options);
+    queue.submit("first", [&](const vision::Extraction&) {
+      worker_held.count_down();
+      release.wait();
+    });
+    worker_held.wait();
+    std::array served{submit(queue, "1"), submit(queue, "2"), submit(queue, "3", "visitor"), submit(queue, "4")};
+    std::array refused{submit(queue, "5", "visitor"), submit(queue, "6", "another"), submit(queue, "7")};
+    release.count_down();
+    for (std::future<vision::Extraction>& answer : served) {
+      expect_refusal(answer.get(), Kind::unsupported, "not a JPEG");
+    }
+    for (std::future<vision::Extraction>& answer : refused) {
+      expect_refusal(answer.get(), Kind::busy, "waiting");
+    }
+  }
+}
+
 TEST(ExtractionQueue, IsBusyForAPictureThatHasWaitedTooLong) {
   std::latch worker_held(1);
   std::latch release(1);

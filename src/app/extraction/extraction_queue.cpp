@@ -45,9 +45,8 @@ std::vector<ExtractionQueue::Job> ExtractionQueue::enqueue(Job job) {
       std::ranges::find_if(waiting_, [&](const Job& other) { return other.client_share > 2 * job.client_share; });
   waiting_.insert(place, std::move(job));
   std::vector<Job> refused;
-  while (waiting_.size() > options_.max_waiting_pictures ||
-         (waiting_.size() > 1 && waiting_bytes_ > options_.max_waiting_bytes)) {
-    refused.push_back(take(least_wanted()));
+  for (auto surplus = least_wanted(); surplus != waiting_.end(); surplus = least_wanted()) {
+    refused.push_back(take(surplus));
   }
   if (running_ + waiting_.size() > workers_.size() && workers_.size() < options_.max_processes) {
     real::start_thread(workers_, [this](const std::stop_token& stop) { work(stop); });
@@ -80,12 +79,26 @@ std::deque<ExtractionQueue::Job>::iterator ExtractionQueue::first_unserved() {
 }
 
 std::deque<ExtractionQueue::Job>::iterator ExtractionQueue::least_wanted() {
-  const bool are_too_many = waiting_.size() > options_.max_waiting_pictures;
+  const auto lacks_token = [](const Job& job) { return !job.tenant.empty(); };
+  const auto without_token = std::ranges::count_if(waiting_, lacks_token);
+  size_t pictures = waiting_.size();
+  size_t bytes = waiting_bytes_;
+  // A lone one waits beyond the bounds, or a bulk publisher would shut out all searches.
+  if (without_token == 1) {
+    --pictures;
+    bytes -= std::ranges::find_if(waiting_, lacks_token)->picture.size();
+  }
+  const bool are_too_many = pictures > options_.max_waiting_pictures;
+  auto chosen = waiting_.end();
+  if (!are_too_many && (pictures <= 1 || bytes <= options_.max_waiting_bytes)) {
+    return chosen;
+  }
   std::map<std::string_view, size_t> held;
-  auto chosen = waiting_.begin();
   for (auto job = waiting_.begin(); job != waiting_.end(); ++job) {
-    held[job->tenant] += are_too_many ? 1 : job->picture.size();
-    chosen = held[job->tenant] >= held[chosen->tenant] ? job : chosen;
+    if (lacks_token(*job) == (without_token > 1)) {
+      held[job->tenant] += are_too_many ? 1 : job->picture.size();
+      chosen = chosen == waiting_.end() || held[job->tenant] >= held[chosen->tenant] ? job : chosen;
+    }
   }
   return chosen;
 }
