@@ -12,9 +12,11 @@ from pathlib import Path
 import pytest
 from PIL import Image, ImageEnhance, ImageSequence
 
+from .marks import takes_minutes
 from .peers import PROGRAM, patiently, sure
 from .pictures import detailed, save
 from .test_tiff_and_raw_files import raw_file
+from .timing import together
 
 
 def features_of_version_4(path):
@@ -147,6 +149,45 @@ def test_unless_removed_moves_it_and_keeps_it_removed(peer, name):
         assert peer.get(peer.save(file.read_bytes(), name=name, unless_removed=True), "/thumbnail").status == 404
         assert patiently(lambda: peer.publish(file.read_bytes(), name="removed", unless_removed=True)).status == 404
     assert listed(peer) == [(name, "Kept")]
+
+
+def test_unless_removed_takes_no_page_for_the_one_that_had_its_number(peer):
+    pages = [detailed(page, (300, 220)).resize((2400 >> page, 1760 >> page)) for page in range(4)]
+    file = save("a.tif", *pages, detailed(7)).read_bytes()
+    last = peer.save(file, name="a.tif", page=5, title="Last")
+    peer.save(file, name="a.tif", page=2, title="Second", unless_removed=True)
+    assert listed(peer) == [("a.tif", "Last"), ("a.tif", "Second")]
+
+    peer.erase(last)
+    assert patiently(lambda: peer.publish(file, name="b.tif", page=2, unless_removed=True)).status == 200
+
+
+@takes_minutes(1)
+def test_a_move_undoes_no_removal_that_races_with_it(site, peer):
+    distant = site.distant_client(peer, 100)
+    Path("a.psd").write_bytes(file := cut_out())
+    former = features_of_version_4(Path("a.psd"))
+    for step in range(12):
+        name = f"{step}.psd"
+        peer.save(former, name=name)
+        move = partial(distant.publish, file, name=name, unless_removed=True)
+        moved, removal = together(move, partial(peer.remove_named, name), delays=[0, step / 10])
+        if moved.status in (200, 404) and removal.status == 200:
+            assert peer.catalogue(name=name) == []
+
+
+def test_racing_moves_all_succeed(site, peer):
+    distant = site.distant_client(peer, 100)
+    Path("a.psd").write_bytes(file := cut_out())
+    former = features_of_version_4(Path("a.psd"))
+    names = [f"{step}.psd" for step in range(6)]
+    for step, name in enumerate(names):
+        peer.save(former, name=name, title="Kept")
+        moves = (
+            partial(patiently, partial(at.publish, file, name=name, unless_removed=True)) for at in (distant, peer)
+        )
+        assert [answer.status for answer in together(*moves, delays=[0, step / 5])] == [200, 200]
+    assert listed(peer) == [(name, "Kept") for name in names]
 
 
 def test_a_new_cut_out_takes_nothing_from_its_photograph(peer):

@@ -195,7 +195,8 @@ Task<Outcome<vision::Features>> ImageReader::extract_with_former_ids(std::string
     if (!former && former.failure().kind == Failure::Kind::busy) {
       co_return former;
     }
-    if (!former) {
+    // If it counted the pages otherwise, this number was another page's.
+    if (!former || (page > 1 && former->paging.pages != present->paging.pages)) {
       break;
     }
     former_ids->insert(search::ImageId::of(former->descriptors));

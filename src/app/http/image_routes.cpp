@@ -222,6 +222,7 @@ Reply publish_image(Call call) {
         "`page` and a name of its own",
         paging.pages));
   }
+  std::set<search::ImageId> moves_from;
   if (!call.former_ids.empty()) {
     const Time deadline = call.deadline();
     const Outcome<std::set<search::ImageId>> former = co_await listed_former_ids(&call, edit.name);
@@ -229,13 +230,14 @@ Reply publish_image(Call call) {
       co_return former.failure();
     }
     call.time_limit = deadline - call.site.runtime.clock.now();
-    if (!replace && !former->empty() && !edit.name.empty()) {
-      only = *former;
+    moves_from = *former;
+    if (!replace && !moves_from.empty() && !edit.name.empty()) {
+      only = moves_from;
     }
   }
   if (replace || only) {
-    const auto published =
-        co_await publisher.replace(std::move(*call.image), std::move(edit), call.write_limit(), std::move(only));
+    const auto published = co_await publisher.replace(std::move(*call.image), std::move(edit), call.write_limit(),
+                                                      std::move(only), std::move(moves_from));
     if (!published) {
       co_return published.failure();
     }

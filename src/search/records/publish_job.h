@@ -54,6 +54,8 @@ struct PublishJob {
 
   // For a replacement: the listings of other images.
   std::optional<std::set<ImageId>> only;
+  // See Publisher::replace.
+  std::set<ImageId> moves_from;
   Namesakes replaced;
   // Listings that it spares, though one of those had replaced them. They must still count as the older.
   Namesakes replaced_earlier;

@@ -29,6 +29,10 @@ Failure not_all_ended() {
   return {Failure::Kind::busy, "not every listing of that name could be removed in time; repeat it"};
 }
 
+Failure was_removed() {
+  return {Failure::Kind::not_found, "this listing was removed; leave out unless_removed to bring it back"};
+}
+
 Failure not_listed(ImageId id) {
   return {
       Failure::Kind::not_found,
@@ -117,11 +121,13 @@ Task<Outcome<ImageId>> Publisher::publish(vision::Features features, ListingEdit
 }
 
 Task<Outcome<Published>> Publisher::replace(vision::Features features, ListingEdit edit, WriteLimit limit,
-                                            std::optional<std::set<ImageId>> only) {
+                                            std::optional<std::set<ImageId>> only, std::set<ImageId> moves_from) {
   check(!edit.name.empty(), "a replacement has a name");
-  return draft_and_save(
-      std::move(features),
-      {.edit = std::move(edit), .purpose = Purpose::replace, .limit = std::move(limit), .only = std::move(only)});
+  return draft_and_save(std::move(features), {.edit = std::move(edit),
+                                              .purpose = Purpose::replace,
+                                              .limit = std::move(limit),
+                                              .only = std::move(only),
+                                              .moves_from = std::move(moves_from)});
 }
 
 Task<Outcome<Published>> Publisher::amend(ImageId id, ListingEdit edit, WriteLimit limit) {
@@ -197,8 +203,7 @@ Task<Outcome<Published>> Publisher::draft_and_save(vision::Features features, Pu
       job.edit.unless_removed_after = ended_at;
     }
     if (ended_at > job.edit.unless_removed_after) {
-      co_return Failure{Failure::Kind::not_found,
-                        "this listing was removed; leave out unless_removed to bring it back"};
+      co_return was_removed();
     }
   }
   const Outcome<Published> published = co_await save_all(&job);
@@ -309,6 +314,22 @@ Task<Outcome<bool>> Publisher::end_replaced(PublishJob* job) {
   }
 }
 
+Task<std::optional<Failure>> Publisher::refuse_if_nothing_to_move(const PublishJob* job) {
+  std::vector<ImageId> images(job->moves_from.begin(), job->moves_from.end());
+  // It is read last, since a rival that moves the listing saves this one before it ends the others.
+  images.push_back(job->record.id);
+  for (const ImageId image : images) {
+    const Outcome<Record> record = co_await read_own(image, job->edit.name, job->limit.deadline);
+    if (!record) {
+      co_return record.failure();
+    }
+    if (record->own.find(job->edit.name) != nullptr) {
+      co_return std::nullopt;
+    }
+  }
+  co_return was_removed();
+}
+
 Task<Outcome<dht::Version>> Publisher::save_record(PublishJob* job) {
   for (;;) {
     Task<Outcome<dht::Version>> announcing =
@@ -319,6 +340,11 @@ Task<Outcome<dht::Version>> Publisher::save_record(PublishJob* job) {
     }
     if (job->is_superseded) {
       co_return version;
+    }
+    if (!job->moves_from.empty() && !job->may_be_stored()) {
+      if (std::optional<Failure> failure = co_await refuse_if_nothing_to_move(job)) {
+        co_return *failure;
+      }
     }
     if (!job->limit.is_awaited()) {
       co_return abandoned();

@@ -43,9 +43,12 @@ class Publisher {
   Task<Outcome<ImageId>> publish(vision::Features features, ListingEdit edit, WriteLimit limit);
   // Publishes, and then ends this publisher's listings of that name on other images. Text that is left out is taken
   // over from them. Of replacements that race, exactly one remains. With `only`, it spares all other images.
+  // `moves_from` are the picture's former ids under which the caller has seen the name listed. It fails with
+  // `not_found` if those listings have ended since, and the present id has none.
   // REQUIRES: a name.
   Task<Outcome<Published>> replace(vision::Features features, ListingEdit edit, WriteLimit limit,
-                                   std::optional<std::set<ImageId>> only = std::nullopt);
+                                   std::optional<std::set<ImageId>> only = std::nullopt,
+                                   std::set<ImageId> moves_from = {});
   // Publishes an image again from its stored record. Fails with `not_found` unless that listing is live.
   Task<Outcome<Published>> amend(ImageId id, ListingEdit edit, WriteLimit limit);
   // Removes this publisher's listing of that name, or without a name all of them.
@@ -66,6 +69,8 @@ class Publisher {
   Task<Outcome<Published>> save_all(PublishJob* job);
   // Unless the job is then superseded.
   Task<Outcome<dht::Version>> save_record(PublishJob* job);
+  // REQUIRES: the job's intent is saved, so that any later removal of the name finds it.
+  Task<std::optional<Failure>> refuse_if_nothing_to_move(const PublishJob* job);
   Task<Outcome<Published>> give_way(const PublishJob* job);
   Task<bool> save_postings_and_catalogue_entry(const PublishJob* job, dht::Version version);
   // False if a tombstone would have missed a write to its listing.
