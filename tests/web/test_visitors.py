@@ -143,6 +143,15 @@ def test_a_visitor_who_floods_it_stops_no_other(public, flooder, other):
     assert ask(public, "POST", "/v1/search?id=0", X_Forwarded_For=other)[0] == 400
 
 
+def test_the_metrics_count_the_searches_that_visitors_are_refused(network):
+    address = network.peers[1].address
+    with another_publisher(network.peers[0], "--public-http", address) as peer:
+        statuses = [ask(replace(peer, url=f"http://{address}"), "POST", "/v1/search?id=0")[0] for _ in range(100)]
+        metrics = peer.request("GET", "/metrics").body.decode().splitlines()
+    assert statuses.count(503) > 50
+    assert f'mosaic_http_requests_total{{method="POST",route="/v1/search",code="503"}} {statuses.count(503)}' in metrics
+
+
 def test_a_visitors_slow_uploads_take_only_four_places(public):
     uploads = [http.client.HTTPConnection(public.url.removeprefix("http://")) for _ in range(4)]
     for upload in uploads:

@@ -344,6 +344,13 @@ Task<HttpResponse> Api::answer(HttpRequest request) {
   co_return response;
 }
 
+// It has no duration, since its last byte may never be read.
+void Api::note_busy(const HttpRequest& request) {
+  if (const Outcome<const Route*> route = find_route(request)) {
+    ++site_.request_times[{(*route)->method, (*route)->path}].by_status[503];
+  }
+}
+
 Task<> Api::finish_requests() {
   is_ending_ = true;
   Clock& clock = site_.runtime.clock;

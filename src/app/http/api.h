@@ -18,6 +18,7 @@ class Api final : public HttpService {
 
   Outcome<BodyLimit> screen(HttpRequest& request) override;
   Task<HttpResponse> answer(HttpRequest request) override;
+  void note_busy(const HttpRequest& request) override;
   std::string common_headers(std::string_view origin) const override;
 
  private:

@@ -74,6 +74,7 @@ Task<HttpResponse> PublicApi::answer(HttpRequest request) {
     co_return co_await api_.answer(std::move(request));
   }
   if (searches_ == kMostSearches) {
+    note_busy(request);
     co_return HttpResponse::of({Failure::Kind::busy, "too many visitors are searching; try again shortly"});
   }
   ++searches_;

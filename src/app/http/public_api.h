@@ -22,6 +22,7 @@ class PublicApi final : public HttpService {
 
   Outcome<BodyLimit> screen(HttpRequest& request) override;
   Task<HttpResponse> answer(HttpRequest request) override;
+  void note_busy(const HttpRequest& request) override { api_.note_busy(request); }
   std::string common_headers(std::string_view origin) const override;
 
  private:

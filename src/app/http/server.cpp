@@ -236,6 +236,10 @@ class Connection {
     const bool worth_reading = limit || !expects_continue();
     const std::optional<Failure> unread =
         worth_reading ? co_await read_body(limit ? *limit : BodyLimit{.bytes = kSmallBodyBytes}) : limit.failure();
+    if (const std::optional<Failure> refusal = limit ? unread : limit.failure();
+        refusal && refusal->kind == Failure::Kind::busy) {
+      shared_.service.note_busy(request);
+    }
     if (unread) {
       parser_.reset();
       body_share_.release();

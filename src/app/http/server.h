@@ -21,6 +21,8 @@ class HttpService {
   virtual Outcome<BodyLimit> screen(HttpRequest& request) = 0;
   // REQUIRES: `screen` accepted the request.
   virtual Task<HttpResponse> answer(HttpRequest request) = 0;
+  // The request is answered `busy` without a call of `answer`.
+  virtual void note_busy(const HttpRequest& /*request*/) {}
   // Header lines for every response, each ending in CRLF. `origin` is that header of the request.
   virtual std::string common_headers(std::string_view /*origin*/) const { return {}; }
 };

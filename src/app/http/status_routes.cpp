@@ -134,7 +134,7 @@ void add_request_metrics(Metrics& metrics, const RequestTimes& requests) {
   const auto labels_of = [](const RequestTimes::key_type& route) {
     return fmt::format(R"(method="{}",route="{}")", route.first, route.second);
   };
-  metrics.declare("mosaic_http_requests_total", "Requests that reached a route.");
+  metrics.declare("mosaic_http_requests_total", "Requests that reached a route, or were busy on the way to it.");
   for (const auto& [route, times] : requests) {
     for (const auto& [status, count] : times.by_status) {
       metrics.add_sample("mosaic_http_requests_total", fmt::format(R"({},code="{}")", labels_of(route), status), count);
