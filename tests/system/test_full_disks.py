@@ -1,5 +1,6 @@
 """Networks in which some peers have no room."""
 
+import itertools
 import re
 import time
 from collections import Counter
@@ -315,3 +316,35 @@ def test_an_import_leaves_room_in_stores_that_cannot_copy_their_list(site):
     require(until(lambda: not is_one_full(), 30), "room")
     peer.call("POST", "/v1/vocabulary", file_of([stripe(FIRST_WORD, 4)]), deadline_ms=5000)
     assert not until(is_one_full, 60)
+
+
+# What the health and `leave` say beside full peers.
+
+
+def test_the_health_is_unavailable_only_once_full_peers_refuse_publishes(site):
+    peers = site.found(3, "--max-disk", "16MB", "--freeze-vocabulary")
+    numbers = itertools.count()
+    while not all(status["stored"]["room_bytes"] == 0 for status in statuses(peers)):
+        peers[0].save(descriptors(next(numbers)))
+    wait_for(lambda: len(peers[0].status()["health"]["full"]) == 3, "news of the full peers")
+    assert until(lambda: peers[0].health() == "degraded", 3)
+    assert any("will soon fail" in reason for reason in peers[0].status()["health"]["reasons"])
+    peers[0].save(descriptors(next(numbers)))
+
+    fill(peers, 4, 3)
+    assert until(lambda: any("so publishes fail" in why for why in peers[0].status()["health"]["reasons"]), 15)
+    assert peers[0].health() == "unavailable"
+
+
+def test_leave_is_refused_until_three_others_have_room(site):
+    sizes = ["200MB"] * 3 + ["1MiB"] * 2
+    first, _, leaver, *_ = peers = found([site.new_peer("--max-disk", size, "--freeze-vocabulary") for size in sizes])
+    first.save_numbered(range(400))
+    wait_for(lambda: len(leaver.status()["health"]["full"]) == 2, "two full peers")
+    wait_for(lambda: any(len(view["serving"] + view["filling"]) == 3 for view in ranges(peers)), "a short range")
+    answer = leaver.leave(10)
+    assert answer.status == 403 and "have room" in answer.body["message"]
+
+    site.join(first, 1)
+    wait_for(lambda: leaver.status()["peers"] == 6, "news of the newcomer")
+    assert leaver.leave(60).status == 200

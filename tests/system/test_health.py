@@ -13,7 +13,7 @@ from .images import descriptors, id_of
 from .marks import needs_many_cores, needs_prompt_cores, require, takes_minutes
 from .peers import found, join, kill, ranges, running, settle, start, statuses
 from .test_damage import flip_bit, key_of
-from .timing import meanwhile, steadily, until
+from .timing import meanwhile, steadily, together, until
 
 # The health says `unavailable` when a range cannot serve, and not otherwise, and names the right peers.
 
@@ -99,6 +99,23 @@ def test_a_peer_that_once_lost_its_disk_and_dies_is_named_once(site):
     with meanwhile(lambda: [status["health"]["gone"] for status in statuses(others)], pause=0.2) as looks:
         steadily(lambda number: others[0].publish(descriptors(100 + number, 48)), 60, per_second=4)
     assert max(len(gone) for look in looks for gone in look) <= 1
+
+
+def test_a_peer_that_dies_as_it_leaves_is_named_while_it_has_a_vote(site):
+    *others, peer = site.found(4)
+    peer.stop()
+    # Its first word then gets out, and no more.
+    peer.start("--impair-delay-ms", 100)
+    settle([*others, peer])
+
+    def is_listed_as_left():
+        return any(row["left"] for row in others[0].call("GET", "/v1/peers").body["peers"])
+
+    together(lambda: peer.leave(30), lambda: until(is_listed_as_left, 10, pause=0.005) and peer.kill())
+    is_named = until(lambda: any(status["health"]["gone"] == [peer.address] for status in statuses(others)), 15)
+    require(any(peer.address in view["serving"] + view["witnesses"] for view in ranges(others)), "it has left")
+    assert is_named
+    assert until(lambda: "healthy" not in [other.health() for other in others], 5)
 
 
 # The packaged alerts fire on what real peers report.

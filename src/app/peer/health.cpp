@@ -87,6 +87,21 @@ std::vector<dht::PeerInfo> silent_peers(const dht::Status& status) {
   return silent;
 }
 
+// The directory lists a leaver as gone from the start, so only its silence shows that it has not finished.
+std::vector<dht::PeerInfo> silent_leavers_with_votes(const dht::Status& status, search::Node& node) {
+  std::vector<dht::PeerInfo> leavers;
+  for (const dht::RangeStatus& range : status.ranges) {
+    for (const dht::PeerInfo& witness : range.witnesses) {
+      const dht::PeerRow* row = node.dht().directory().peers().find(witness.id);
+      if (!range.outdated && row != nullptr && row->condition.leaving && node.rpc().is_silent(row->info.address) &&
+          std::ranges::count(leavers, row->info) == 0) {
+        leavers.push_back(row->info);
+      }
+    }
+  }
+  return leavers;
+}
+
 // New peers cannot stand in for lost ones without a quorum to admit them, and a slow peer may have the last copy.
 void name_peers(Health& health, size_t peers, bool may_lack_quorum) {
   if (!health.gone.empty()) {
@@ -208,7 +223,7 @@ Health HealthWatch::assess() {
   return health;
 }
 
-SomePeers HealthWatch::gone_that_matter(const dht::CopyCounter::Count& count) {
+SomePeers HealthWatch::gone_that_matter(const dht::CopyCounter::Count& count, const dht::Status& status) {
   // Some range is then always short, which says nothing of a peer that no route names.
   if (node_.dht().directory().peer_count() >= kLeastPeersForShares) {
     return count.missed;
@@ -220,7 +235,7 @@ SomePeers HealthWatch::gone_that_matter(const dht::CopyCounter::Count& count) {
   const bool has_replacements = node_.dht().directory().peer_count() >= dht::kHolders + count.full.count;
   const Duration lately =
       std::min(now - whole_at_ + kGoneBeforeShort, count.are_short_of_slow_peers ? kUsualRepair : kLongestRepair);
-  std::vector<dht::PeerInfo> gone;
+  std::vector<dht::PeerInfo> gone = silent_leavers_with_votes(status, node_);
   for (const dht::CopyCounter::Lost& lost : counter_.lost()) {
     if (lost.is_missed || !count.stalled.empty() ||
         (count.short_ranges > 0 &&
@@ -236,7 +251,7 @@ void HealthWatch::judge_copies(Health& health, const dht::CopyCounter::Count& co
   health.ranges_short_of_copies = count.short_ranges;
   health.slow = count.slow;
   health.full = count.full;
-  health.gone = gone_that_matter(count);
+  health.gone = gone_that_matter(count, status);
 
   const size_t peers = node_.dht().directory().peer_count();
   const SomePeers stalled =
@@ -265,6 +280,11 @@ void HealthWatch::judge_copies(Health& health, const dht::CopyCounter::Count& co
     health.add(if_stuck, fmt::format("{} too few others, so {}, and searches may too. Bring the missing peers back, or "
                                      "check the connection to them.",
                                      the_peers(stalled, "reaches", "reach"), effect));
+  }
+  if (count.nearly_full_ranges > 0 && count.full_ranges == 0) {
+    health.add(State::degraded,
+               fmt::format("{} fewer than {} holders with room, so publishes will soon fail. Make room.",
+                           ranges_have(count.nearly_full_ranges, count), dht::kMinCopies));
   }
   if (count.confined_ranges > 0 && !is_down_to_one_machine) {
     health.add(State::degraded,

@@ -55,7 +55,7 @@ class HealthWatch {
 
   Task<> keep_watching();
   Answers recent_answers(Request request) const;
-  dht::SomePeers gone_that_matter(const dht::CopyCounter::Count& count);
+  dht::SomePeers gone_that_matter(const dht::CopyCounter::Count& count, const dht::Status& status);
   void judge_copies(Health& health, const dht::CopyCounter::Count& count, const dht::Status& status);
   void judge_answers(Health& health) const;
 

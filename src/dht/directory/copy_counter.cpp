@@ -121,6 +121,7 @@ CopyCounter::Holders CopyCounter::describe(std::span<const PeerId> holders) cons
       ++described.lost;
     } else {
       described.full += row->condition.full && !row->condition.leaving ? 1 : 0;
+      described.refusing += row->refuses_writes() && !row->condition.leaving ? 1 : 0;
       described.not_serving += (row->condition.unreachable || row->is_refilling()) && !is_silent(*row) ? 1 : 0;
       described.share_a_machine = !machine || (described.share_a_machine && machine == row->info.machine);
       machine = row->info.machine;
@@ -183,7 +184,7 @@ void CopyCounter::add_ranges(Count& count, Holders holders, size_t ranges, const
     count.broken_ranges += ranges;
   } else if (copies - holders.full < kMinCopies &&
              (holders.full > 0 || peers_.count() < count.full.count + kMinCopies)) {
-    count.full_ranges += ranges;
+    (copies - holders.refusing < kMinCopies ? count.full_ranges : count.nearly_full_ranges) += ranges;
   }
 }
 

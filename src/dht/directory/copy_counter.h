@@ -48,6 +48,8 @@ class CopyCounter final : TableWatcher {
     size_t broken_ranges = 0;
     // They have too few holders with room to take a write.
     size_t full_ranges = 0;
+    // They take writes only because some full holders still do.
+    size_t nearly_full_ranges = 0;
     // Their live copies are all on one machine, in a network that must be able to lose it.
     size_t confined_ranges = 0;
     SomePeers slow;
@@ -80,6 +82,8 @@ class CopyCounter final : TableWatcher {
     uint8_t lost = 0;
     uint8_t unknown = 0;
     uint8_t full = 0;
+    // Of the full ones.
+    uint8_t refusing = 0;
     // They take writes, but are unreachable or refilling.
     uint8_t not_serving = 0;
     bool share_a_machine = false;

@@ -30,11 +30,11 @@ enum Flag : uint8_t {
 // In the first byte of the tail.
 constexpr char kPartTime = 1;
 constexpr char kRefilling = 2;
+constexpr char kTakesWritesThoughFull = 4;
 
-boost::intrusive_ptr<const FactTail> own_tail(bool is_part_time, bool is_refilling = false) {
-  const auto flags = static_cast<char>((is_part_time ? kPartTime : 0) | (is_refilling ? kRefilling : 0));
-  return flags != 0 ? new FactTail({&flags, 1}) : nullptr;
-}
+char tail_flags(const PeerRow& row) { return row.tail ? row.tail->bytes.front() : char{0}; }
+
+boost::intrusive_ptr<const FactTail> own_tail(char flags) { return flags != 0 ? new FactTail({&flags, 1}) : nullptr; }
 
 uint8_t flags_of(const PeerRow& row) {
   const Condition& is = row.condition;
@@ -79,9 +79,11 @@ std::optional<PeerRow> PeerRow::parse(std::string_view fact, uint32_t age_second
   return row;
 }
 
-bool PeerRow::is_part_time() const { return tail && (tail->bytes.front() & kPartTime) != 0; }
+bool PeerRow::is_part_time() const { return (tail_flags(*this) & kPartTime) != 0; }
 
-bool PeerRow::is_refilling() const { return tail && (tail->bytes.front() & kRefilling) != 0; }
+bool PeerRow::is_refilling() const { return (tail_flags(*this) & kRefilling) != 0; }
+
+bool PeerRow::refuses_writes() const { return condition.full && (tail_flags(*this) & kTakesWritesThoughFull) == 0; }
 
 std::string PeerRow::fact() const {
   std::string out;
@@ -103,7 +105,7 @@ PeerTable::PeerTable(Runtime& runtime, Gossip& gossip, const PeerInfo& self, Lev
       started_(runtime.clock.now()) {
   gossip.add_topic(TopicId::peers, *this);
   if (!client_only) {
-    store({.info = self, .stamp = 1, .level = level, .tail = own_tail(self.is_part_time)});
+    store({.info = self, .stamp = 1, .level = level, .tail = own_tail(self.is_part_time ? kPartTime : char{0})});
   }
   on_change_ = std::move(on_change);
 }
@@ -323,21 +325,18 @@ void PeerTable::declare_owing_records(bool owes) {
   change_own_condition([=](Condition& own) { own.owes_records = owes; });
 }
 
-void PeerTable::declare_part_time(bool is_part_time) {
-  if (!client_only_) {
-    declare_in_tail(is_part_time, find(self_.id)->is_refilling());
-  }
-}
+void PeerTable::declare_part_time(bool is_part_time) { declare_in_tail(kPartTime, is_part_time); }
 
-void PeerTable::declare_refilling(bool is_refilling) {
-  if (!client_only_) {
-    declare_in_tail(find(self_.id)->is_part_time(), is_refilling);
-  }
-}
+void PeerTable::declare_refilling(bool is_refilling) { declare_in_tail(kRefilling, is_refilling); }
 
-void PeerTable::declare_in_tail(bool is_part_time, bool is_refilling) {
-  if (PeerRow own = *find(self_.id); own.is_part_time() != is_part_time || own.is_refilling() != is_refilling) {
-    own.tail = own_tail(is_part_time, is_refilling);
+void PeerTable::declare_taking_writes_though_full(bool does) { declare_in_tail(kTakesWritesThoughFull, does); }
+
+void PeerTable::declare_in_tail(char flag, bool is_set) {
+  if (client_only_) {
+    return;
+  }
+  if (PeerRow own = *find(self_.id); ((tail_flags(own) & flag) != 0) != is_set) {
+    own.tail = own_tail(static_cast<char>(tail_flags(own) ^ flag));
     ++own.stamp;
     store(own);
   }

@@ -74,6 +74,8 @@ struct PeerRow {
   bool is_part_time() const;
   // It has yet to fill a range whose route names it. Nor does a peer of 0.5.0 say that.
   bool is_refilling() const;
+  // A peer is full some time before that. One of 0.5.0 does not say which.
+  bool refuses_writes() const;
   // See Directory::is_out.
   bool is_out() const { return (gone() && !condition.leaving) || condition.slow; }
   RingOrder order() const { return {static_cast<uint64_t>(info.id), 0}; }
@@ -111,6 +113,7 @@ class PeerTable : public Topic {
   void declare_owing_records(bool owes);
   void declare_part_time(bool is_part_time);
   void declare_refilling(bool is_refilling);
+  void declare_taking_writes_though_full(bool does);
   void forget_long_gone();
   // For a client whose news nobody believes. Of two runs of a peer, it then takes the one that it hears of last.
   void stop_disputing() { disputes_ = false; }
@@ -176,7 +179,7 @@ class PeerTable : public Topic {
   // fetches a client's rows, so it hands that one in, for the peer to outbid.
   void dispute(PeerId id);
   void store(const PeerRow& row);
-  void declare_in_tail(bool is_part_time, bool is_refilling);
+  void declare_in_tail(char flag, bool is_set);
   void change_own_condition(const std::function<void(Condition&)>& change);
 
   Runtime& runtime_;

@@ -90,6 +90,27 @@ bool would_leave_one_machine(const Context& context) {
   return distinct(staying, &PeerInfo::machine) < 2;
 }
 
+// A full peer keeps what it holds, but takes no further range.
+bool has_a_range_that_fits_nowhere(const Context& context, const Replicas& replicas) {
+  const auto with_room = context.directory.list_peers({}, kMinCopies, [&](const PeerRow& row) {
+    return row.alive() && !row.condition.full && row.info.id != context.self.id;
+  });
+  return with_room.size() < kMinCopies &&
+         std::ranges::any_of(
+             replicas.all() | std::views::values,
+             [&](const Replica& replica) {
+               std::set<PeerId> heirs;
+               for (const auto& peer : with_room) {
+                 heirs.insert(peer.info.id);
+               }
+               for (const Member& member : replica.config().members | std::views::filter(&Member::holds)) {
+                 heirs.insert(member.peer.id);
+               }
+               heirs.erase(context.self.id);
+               return replica.is_whole() && !replica.outdated() && heirs.size() < kMinCopies;
+             });
+}
+
 // A peer that is leaving is no longer counted in its own directory.
 std::optional<std::string> reason_to_stay(const Context& context, const Replicas& replicas) {
   if (ranges_needing(context.self, replicas).empty()) {
@@ -97,6 +118,11 @@ std::optional<std::string> reason_to_stay(const Context& context, const Replicas
   }
   if (context.directory.peer_count() < kMinCopies + (context.leaving ? 0 : 1)) {
     return fmt::format("a network needs at least {} peers; add one before this peer leaves", kMinCopies);
+  }
+  if (has_a_range_that_fits_nowhere(context, replicas)) {
+    return fmt::format(
+        "fewer than {} other peers have room for this peer's data; make room or add a peer before this one leaves",
+        kMinCopies);
   }
   const bool has_floor = std::ranges::any_of(replicas.all() | std::views::values, [&](const Replica& replica) {
     return replica.binds(context.self) && replica.config().needs_two_machines();

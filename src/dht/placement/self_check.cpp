@@ -35,6 +35,9 @@ void SelfCheck::tick() {
   }
   if (context_.store.room_bytes() == 0) {
     full_until_ = now + kConditionLingers;
+    if (context_.store_is_failing() || context_.syncs_fail_since || context_.store.bytes_until_full() == 0) {
+      refuses_writes_until_ = full_until_;
+    }
   }
   std::erase_if(findings_, [this](const Finding& finding) { return !still_holds(finding); });
   const bool is_held_up = std::ranges::any_of(replicas, [this](const Replica& one) { return seems_held_up(one); });
@@ -53,6 +56,7 @@ void SelfCheck::tick() {
       replicas, [](const Replica& one) { return one.place() && !one.outdated() && one.me()->suspended; });
   context_.directory.declare(
       {.slow = is_suspended || now < slow_until_, .full = now < full_until_, .stalled = is_stalled() && is_news});
+  context_.directory.declare_taking_writes_though_full(now < full_until_ && now >= refuses_writes_until_);
   const bool refills = std::ranges::any_of(replicas, [this](const Replica& one) { return is_refilling(one); });
   refilling_ticks_ = refills ? refilling_ticks_ + 1 : 0;
   context_.directory.declare_refilling(refilling_ticks_ >= kTicksOfLongFill);

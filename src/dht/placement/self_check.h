@@ -50,6 +50,7 @@ class SelfCheck {
   Surveyor& surveyor_;
   Time slow_until_{};
   Time full_until_{};
+  Time refuses_writes_until_{};
   // In a row. Time that this peer spent stopped does not count.
   int held_up_ticks_ = 0;
   int refilling_ticks_ = 0;
