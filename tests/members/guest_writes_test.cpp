@@ -96,6 +96,33 @@ TEST_F(GuestWrites, PostingsAreSavedThoughAHolderOfTheRecordHasJustDied) {
   EXPECT_EQ(std::ranges::count(world.run(when_all(guest->host.clock(), std::move(saves))), false), 0);
 }
 
+TEST_F(GuestWrites, AHolderWithALowUploadLimitLeavesThePostingsToOthers) {
+  const vision::Features large = vision::synthetic::Generator({.descriptors_per_image = 1000}).image(2);
+  ASSERT_TRUE(publishes(*guest, large));
+  const search::ImageId id = search::ImageId::of(large.descriptors);
+  const auto version_at = [&](Peer& peer) {
+    return peer.node->store().version_of(id.key, layout::part_name(layout::kBodyKind, id));
+  };
+  // The word's first holder passes on all postings, whoever sends them.
+  Peer& capped = *std::ranges::find_if(
+      peers, [&](Peer& peer) { return version_at(peer) && !peer.node->dht().leads(index::kFirstWord); });
+  capped.node->rpc().limit_upload(30'000);
+  for (int round = 0; round < 16; ++round) {
+    const Time began = guest->host.clock().now();
+    ASSERT_TRUE(
+        world.run(guest->node->index().save(id.key, *version_at(capped), {}, {}, {.deadline = deadline_of(*guest)})));
+    EXPECT_LT(guest->host.clock().now() - began, 500ms) << round;
+  }
+}
+
+TEST_F(GuestWrites, PostingsAreSavedThoughAllHoldersHaveLowUploadLimits) {
+  for (Peer& peer : peers) {
+    peer.node->rpc().limit_upload(500'000);
+  }
+  ASSERT_TRUE(publishes(*guest, image));
+  EXPECT_EQ(sound_postings(), all_postings);
+}
+
 TEST_F(GuestWrites, AGuestCannotAlterOrDeleteAnothersPostings) {
   ASSERT_TRUE(publishes(peers[0], image));
   uint16_t ordinal = 0;

@@ -13,6 +13,8 @@ constexpr size_t kMaxServed = 256;
 constexpr Duration kLongestErrand = 1min;
 constexpr Duration kUsualErrand = 200ms;
 constexpr Duration kPoll = 100ms;
+// Under a lower limit, a guest's postings would hold up this peer's acknowledgements, and so everybody's writes.
+constexpr uint64_t kLeastUploadToVolunteer = uint64_t{1} << 20;
 
 }  // namespace
 
@@ -42,11 +44,17 @@ Task<bool> Deputy::have_saved(Errand errand, Time deadline) {
 Task<> Deputy::ask_in_turn(Errand errand, Time deadline, Promise<bool> is_saved) {
   std::vector<transport::Rpc::Call> calls;
   std::set<Address> awaited;
+  std::set<Address> asked;
   const auto is_silent = std::bind_front(&transport::Rpc::is_silent, &rpc_);
   for (size_t turn = runtime_.random(); runtime_.clock.now() < deadline; ++turn) {
     std::vector<dht::PeerInfo> holders = dht_.directory().route(errand.image).value_or(dht::Route{}).holders;
     std::erase_if(holders, [&](const dht::PeerInfo& holder) { return awaited.contains(holder.address); });
     if (!holders.empty() && std::ranges::all_of(awaited, is_silent)) {
+      const auto was_asked = [&](const dht::PeerInfo& holder) { return asked.contains(holder.address); };
+      errand.is_last_resort = std::ranges::all_of(holders, was_asked) ? 1 : 0;
+      if (errand.is_last_resort == 0) {
+        std::erase_if(holders, was_asked);
+      }
       const dht::PeerInfo& holder = holders[turn % holders.size()];
       const auto take = [this, &awaited, is_saved, errand, from = holder.address](const auto& reply) {
         awaited.erase(from);
@@ -60,6 +68,7 @@ Task<> Deputy::ask_in_turn(Errand errand, Time deadline, Promise<bool> is_saved)
       const Duration left = std::max(deadline - runtime_.clock.now(), 0us);
       errand.time_limit_ms = dht::to_wire_ms(left);
       awaited.insert(holder.address);
+      asked.insert(holder.address);
       calls.push_back(rpc_.start(holder.contact(), kSavePostings, std::string(bytes_of(errand)),
                                  {.timeout = left, .expected_hold = kUsualErrand}, take));
     }
@@ -78,6 +87,9 @@ Task<> Deputy::serve(transport::Request request) {
 
 // No version above the body's is taken, so the next clean-up outranks these postings.
 Task<Deputy::Answer> Deputy::save(Errand errand) {
+  if (errand.is_last_resort == 0 && rpc_.upload_limit() != 0 && rpc_.upload_limit() < kLeastUploadToVolunteer) {
+    co_return Answer::ask_another;
+  }
   std::optional<StoredBody> body;
   std::optional<index::Filing> filing;
   bool was_cleaned_up = false;

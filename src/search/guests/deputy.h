@@ -20,6 +20,8 @@ class Deputy {
     dht::Key image{};
     dht::Version version{};
     uint64_t time_limit_ms = 0;
+    // Not zero if no other holder has taken it on.
+    uint64_t is_last_resort = 0;
   };
   enum class Answer : uint8_t { ask_another, saved, not_saved };
 
