@@ -204,6 +204,17 @@ def test_an_invite_that_a_later_one_has_replaced_needs_no_sponsor(stewarded, vol
                 network.peers[0].ask("leave")
 
 
+def test_a_guest_that_became_a_holder_stays_one_though_its_first_invite_is_given_again(stewarded, volunteers):
+    with stewarded(3) as network:
+        old, new = (network.peers[0].ask("invite", "--role", role)["invite"] for role in ("publish", "hold"))
+        for invite, is_guest in ((old, True), (new, False), (old, False)):
+            member, process = volunteers("member", invite)
+            wait_for(lambda m=member: is_ready(m), "the start")
+            assert member.status()["client_only"] == is_guest
+            process.terminate()
+            process.wait()
+
+
 def test_a_guest_leaves(stewarded, volunteers):
     with stewarded(3) as network:
         guest, process = volunteers("guest", network.peers[0].ask("invite", "--role", "publish")["invite"])

@@ -6,14 +6,14 @@
 
 namespace mosaic::app {
 
-bool obtain_card(real::Process& process, Membership& membership, const std::filesystem::path& data, bool is_rejoining) {
+bool was_replaced(const Invite& invite, const Membership& membership) {
+  return invite.ticket && membership.admission && membership.admission->card.invite() != invite.ticket->invite &&
+         membership.former_invites.contains(search::to_hex(bytes_of(invite.ticket->invite)));
+}
+
+bool obtain_card(real::Process& process, Membership& membership, const std::filesystem::path& data) {
   const Invite& invite = membership.invite;
   if (!invite.ticket || (membership.admission && membership.admission->card.invite() == invite.ticket->invite)) {
-    return true;
-  }
-  // A configuration file goes on giving the invite that a later one has replaced.
-  if (!is_rejoining && membership.former_invites.contains(search::to_hex(bytes_of(invite.ticket->invite)))) {
-    membership.invite = membership.earlier_invite.value_or(invite);
     return true;
   }
   // A key that was lost in a crash would cost a use. The invite by which it joined stays until the new one has worked.

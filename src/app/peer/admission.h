@@ -11,8 +11,11 @@ class ShutOut : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// Whether the folder had this invite's card before its present one.
+bool was_replaced(const Invite& invite, const Membership& membership);
+
 // Exchanges an invite that runs out for a card, unless the folder has that one, and saves the membership. False if the
 // process was stopped first. Throws ShutOut if it is refused, and std::runtime_error if nobody answers.
-bool obtain_card(real::Process& process, Membership& membership, const std::filesystem::path& data, bool is_rejoining);
+bool obtain_card(real::Process& process, Membership& membership, const std::filesystem::path& data);
 
 }  // namespace mosaic::app

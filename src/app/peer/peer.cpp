@@ -64,6 +64,11 @@ Membership find_membership(const PeerSettings& settings) {
     throw std::runtime_error(
         fmt::format("{} holds data of another network than the invite's; give another --data", settings.data.string()));
   }
+  // A configuration file goes on giving it.
+  if (!settings.rejoin && was_replaced(invite, *membership)) {
+    fmt::print(stderr, "warning: the invite is passed over, since a later one has replaced it\n");
+    return *membership;
+  }
   if (membership->joined) {
     membership->earlier_invite = membership->invite;
   }
@@ -326,7 +331,7 @@ std::optional<NextRun> run_once(PeerSettings settings, bool stands_by, Router& r
   search::NodeOptions& options = settings.node;
   options.publisher_seed =
       choose_publisher_key(settings.publisher_key_file, settings.new_publisher, membership, runtime.log);
-  if (!obtain_card(process, membership, settings.data, settings.rejoin) || must_end) {
+  if (!obtain_card(process, membership, settings.data) || must_end) {
     return std::nullopt;
   }
   members::Credentials credentials = membership.credentials(options.dht.client_only);
