@@ -135,7 +135,12 @@ def test_only_the_named_sites_may_use_it(public, published):
 
 
 @pytest.mark.parametrize(
-    ("flooder", "other"), [("192.0.2.{}, 198.51.100.7", "198.51.100.8"), ("2001:db8::{}", "2001:db8:0:1::1")]
+    ("flooder", "other"),
+    [
+        ("192.0.2.{}, 198.51.100.7", "198.51.100.8"),
+        ("2001:db8::{}", "2001:db8:0:1::1"),
+        ("[2001:db8::{}]:5000", "[2001:db8:0:1::1]:5000"),
+    ],
 )
 def test_a_visitor_who_floods_it_stops_no_other(public, flooder, other):
     statuses = [ask(public, "POST", "/v1/search?id=0", X_Forwarded_For=flooder.format(n))[0] for n in range(100)]

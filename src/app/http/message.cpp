@@ -45,7 +45,11 @@ std::string_view error_code(Failure::Kind kind) { return code_of(kind).name; }
 // A proxy appends its own client to the header, and whatever stands before that may be made up.
 std::string HttpRequest::client_name() const {
   const std::string_view header = forwarded_for;
-  const std::string forwarded(trimmed(header.substr(header.rfind(',') + 1)));
+  std::string forwarded(trimmed(header.substr(header.rfind(',') + 1)));
+  // As in [2001:db8::1]:5000.
+  if (forwarded.starts_with('[')) {
+    forwarded = forwarded.substr(1, forwarded.find(']') - 1);
+  }
   if (!is_local(client) || forwarded.empty()) {
     return Address{client.host, 0}.text();
   }
