@@ -9,6 +9,10 @@
 **Fix.** At level 1 a restore refuses such a listing, and a merge makes none.
 Letting a second restore add the stamps to a stored listing would mend it afterwards. But any guest could then put an earlier title back on each listing from level 1.
 
+**A second way.** The tester of the operator's tools, a model, had a side of level 2 rejoin a network with holders of 0.5.0. The hand-in passed no such check, so the title was lost for good.
+Now it keeps such a record in its `not-merged` file, for a restore once level 2 is open. Until then the network has nothing of that record from this side.
+A peer that has just rejoined is at level 1 whatever its network is, so it judges only once it has routes and its store has synced.
+
 **Not covered.** A restore at a peer of 0.5.0 cannot refuse.
 
-**Test.** `Forks.NoListingOfAnEarlierLevelBorrowsAText`.
+**Tests.** `Forks.NoListingOfAnEarlierLevelBorrowsAText`, and `Forks.AHandInKeepsABorrowedTextAsABackupOnlyAtAnEarlierLevel`.
