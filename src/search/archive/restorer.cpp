@@ -116,7 +116,11 @@ Task<bool> Restorer::keep_texts(CopiedItem item, Time deadline) {
   if (const std::optional<Reminder> reminder = Reminder::of(*lone->entry.begin())) {
     lone->entry.add(reminder->entries);
   }
-  co_return is_saved(co_await dht_.write(std::move(lone->entry), {.deadline = deadline, .crowded = true}));
+  if (!is_saved(co_await dht_.write(std::move(lone->entry), {.deadline = deadline, .crowded = true}))) {
+    co_return false;
+  }
+  // The record may have an earlier removal, above which this lifts the seal.
+  co_return static_cast<bool>(co_await records_.absorb(std::move(item), deadline));
 }
 
 Task<Outcome<bool>> Restorer::was_replaced(ImageId id, std::string name, Stamp ended_at, Time deadline) {

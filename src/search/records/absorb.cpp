@@ -5,6 +5,7 @@
 #include "dht/wire_time.h"
 #include "search/records/catalogue_entry.h"
 #include "search/records/holder_call.h"
+#include "search/records/lost_names.h"
 #include "search/records/write_failures.h"
 
 namespace mosaic::search {
@@ -88,11 +89,17 @@ Task<wire::AbsorbReply> Absorber::serve(wire::AbsorbRequest request) {
       offered.statement.clear_part_ages();
     }
   }
+  const std::set<layout::Tag> publishers = offer->publishers;
   AbsorbRun run(runtime_.clock, dht_, store_, index_, std::move(*offer), deadline);
   const std::optional<Absorbed> absorbed =
       request.only_counts() ? run.count(*catalogue) : co_await run.run(std::move(*catalogue));
   // Its writes have passed no guard, so only this tells the finisher of them, even of those that failed.
-  const bool is_finished = request.only_counts() || co_await finisher_.finish(id);
+  bool is_finished = request.only_counts() || co_await finisher_.finish(id);
+  for (const layout::Tag publisher : publishers) {
+    if (absorbed && is_finished && !request.only_counts()) {
+      is_finished = co_await lift_later_lost_names(&dht_, &store_, id, publisher, deadline);
+    }
+  }
   if (absorbed && is_finished) {
     reply.set_done(true);
     reply.set_taken(absorbed->taken);

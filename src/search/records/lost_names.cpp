@@ -4,6 +4,7 @@
 
 #include "search/records/catalogue_entry.h"
 #include "search/records/statement.h"
+#include "search/records/stored_record.h"
 
 namespace mosaic::search {
 
@@ -91,6 +92,35 @@ Task<std::optional<std::map<layout::Tag, wire::Statement>>> read_listed(dht::Rea
   }
   co_await session.finish();
   co_return all_answered ? std::optional(std::move(listed)) : std::nullopt;
+}
+
+Task<bool> lift_later_lost_names(dht::Dht* dht, storage::DiskStore* store, ImageId id, layout::Tag publisher,
+                                 Time deadline) {
+  const std::string tombstone = layout::tombstone_name(id, publisher);
+  const std::optional<dht::Version> removed_at = store->version_of(id.key, tombstone);
+  if (!removed_at) {
+    co_return true;
+  }
+  std::vector<layout::Tag> names = lost_names(*store, id, publisher);
+  const auto listed = co_await read_listed(&dht->reads(), id, publisher, std::move(names), deadline);
+  if (!listed || listed->empty()) {
+    co_return listed.has_value();
+  }
+  const std::optional<Rank> removal = rank_of_removal(*store, id, publisher);
+  if (!dht->leads(id.key) || store->version_of(id.key, tombstone) != removed_at) {
+    co_return false;
+  }
+  // Even, like a ticket, and not above that of any later removal.
+  const dht::Version lifted{(static_cast<uint64_t>(*removed_at) | 1) + 1};
+  dht::Batch seals;
+  for (const auto& [name, listing] : *listed) {
+    const layout::Slot slot{publisher, name};
+    if (removal && published_rank_of(listing, dht::Version::none).stamp > removal->stamp &&
+        store->version_of(id.key, layout::slot_name(layout::kListingKind, id, slot)) < removed_at) {
+      seals.add({id.key, layout::Seal{id, slot}.name(), lifted, {}});
+    }
+  }
+  co_return seals.empty() || co_await dht->write_as_first_holder(seals);
 }
 
 }  // namespace mosaic::search

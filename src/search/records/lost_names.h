@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "dht/dht.h"
 #include "dht/reads/reads.h"
 #include "search/records/layout.h"
 #include "search/records/records.pb.h"
@@ -39,5 +40,11 @@ std::optional<std::string> receipt_for_probe(storage::DiskStore& store, const dh
 Task<std::optional<std::map<layout::Tag, wire::Statement>>> read_listed(dht::Reads* reads, ImageId id,
                                                                         layout::Tag publisher,
                                                                         std::vector<layout::Tag> names, Time deadline);
+
+// A merge stores a removal of all names at a new version, and a restore seals a name at a low one. So this seals again,
+// above the removal, each lost name that the catalogue shows to be later. False unless that is saved, at the record's
+// first holder.
+Task<bool> lift_later_lost_names(dht::Dht* dht, storage::DiskStore* store, ImageId id, layout::Tag publisher,
+                                 Time deadline);
 
 }  // namespace mosaic::search

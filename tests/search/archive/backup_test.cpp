@@ -1,8 +1,7 @@
-#include <gtest/gtest-spi.h>
-
 #include "dht/common_wire.h"
 #include "dht/directory/directory.h"
 #include "search/forks/forks.pb.h"
+#include "tests/open_bug.h"
 #include "tests/search/archive/backed_up_network.h"
 
 namespace mosaic::search {
@@ -411,6 +410,17 @@ class LostRecord : public testing::Test {
     network.world.run_for(2min);
   }
 
+  // Its catalogue entry is not lost with the record.
+  std::string another_surviving_name() {
+    const PublisherId& publisher = network.node(kOurs).publisher().id();
+    std::string other = "b";
+    while (network.holders(layout::catalogue_key(id_of(picture(number)), layout::Slot::of(publisher, other))) ==
+           doomed) {
+      other += "b";
+    }
+    return other;
+  }
+
   void lose_and_restore() {
     lose();
     ASSERT_EQ(network.texts(number), Texts());
@@ -511,6 +521,55 @@ TEST_F(LostRecord, CountsAsRemovedOnlyIfTheRemovalWasLaterThanItsListing) {
   EXPECT_FALSE(network.publish(kOurs, picture(number), {.name = name, .unless_removed = true}));
   EXPECT_FALSE(network.publish(kOurs, picture(number), {.name = "third", .unless_removed = true}));
   EXPECT_TRUE(network.publish(kOurs, picture(number), {.name = later, .unless_removed = true}));
+}
+
+TEST_F(LostRecord, IsNotKeptOutByAnEarlierRemovalThatARestoreBrings) {
+  network.end(number);
+  backup = network.back_up();
+  network.add(number, {.name = name, .title = "again"});
+  lose_and_restore();
+  network.restore(backup);
+  EXPECT_FALSE(network.publish(kOurs, picture(number), {.name = "third", .unless_removed = true}));
+  EXPECT_TRUE(network.publish(kOurs, picture(number), {.name = name, .unless_removed = true}));
+  EXPECT_EQ(network.texts(number), Texts{name + "=again"});
+}
+
+TEST_F(LostRecord, StaysRemovedThoughARestoreHasLiftedItsSeal) {
+  network.end(number);
+  backup = network.back_up();
+  network.add(number, {.name = name, .title = "again"});
+  lose_and_restore();
+  const Backup while_lost = network.back_up();
+  network.end(number);
+  network.restore(backup);
+  network.restore(while_lost);
+  EXPECT_FALSE(network.publish(kOurs, picture(number), {.name = name, .unless_removed = true}));
+  EXPECT_EQ(network.texts(number), Texts());
+}
+
+TEST_F(LostRecord, IsNotKeptOutOfANewNetworkByAnEarlierRemoval) {
+  const std::string later = another_surviving_name();
+  network.end(number);
+  network.add(number, {.name = later, .title = "again"});
+  lose();
+  backup = network.back_up();
+  for (const bool is_reversed : {false, true}) {
+    BackedUpNetwork fresh(2);
+    fresh.restore(is_reversed ? Backup(backup.rbegin(), backup.rend()) : backup);
+    EXPECT_FALSE(fresh.publish(kOurs, picture(number), {.name = name, .unless_removed = true}));
+    EXPECT_TRUE(fresh.publish(kOurs, picture(number), {.name = later, .unless_removed = true})) << is_reversed;
+    EXPECT_EQ(fresh.texts(number), Texts{later + "=again"});
+  }
+}
+
+TEST_F(LostRecord, OutranksTheRemovalOfItsNameInABackupThatWasRestoredFirst) {
+  network.end(number);
+  BackedUpNetwork fresh(2);
+  fresh.restore(network.back_up());
+  network.add(number, {.name = name, .title = "again"});
+  lose();
+  fresh.restore(network.back_up());
+  expect_open_bug("restore-makes-a-lost-listing-look-removed", fresh.catalogue() == Texts{name + "=again"});
 }
 
 TEST_F(LostRecord, CanBePublishedCarefullyIfItWasNotRemoved) {
