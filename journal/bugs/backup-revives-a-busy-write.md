@@ -15,3 +15,11 @@
 **Test.** `WriteAtOneHolder.IsInNoBackupIfItIsLostWithThatHolder`.
 
 **Expected to fail.** `WriteAtOneHolder.OverridesNoLaterEditWhenThatHoldersCopyIsHandedIn`.
+
+## A regression of this fix
+
+The tester of the operator's tools, a model, edited one of an image's 300 listings each second. `backup --mine` then took 95 s in place of 1.4, since each listing is a page, and each page sent the whole unsettled record.
+A record is now sent only for a page that has a listing without its done mark, or a publisher's tombstone. Sending only that listing would be cheaper still, but the guard needs its other parts, and a mistake there would refuse the write in silence.
+A publisher that has once removed the whole image has its tombstone on every page, and still pays the old price beside edits of it.
+
+**Test.** `UnsettledListing.CostsABackupItsRecordOnceAndNotForEachOtherListing`.

@@ -30,6 +30,15 @@ constexpr size_t kItemsPerPageOfAShard = 8;
 
 std::string cursor_text(const ExportCursor& cursor) { return to_hex(bytes_of(cursor.key)) + to_hex(cursor.name); }
 
+// Such a listing is at every holder, whatever is under way for the image's others.
+bool is_done(storage::DiskStore& store, const dht::Entry& statement, const layout::ParsedName& name) {
+  const auto version_of = [&](const std::string& part) {
+    return store.version_of(statement.key, part).value_or(dht::Version::none);
+  };
+  return name.name && version_of(layout::slot_name(layout::kDoneKind, name.id, {*name.publisher, *name.name})) >=
+                          std::max(statement.version, version_of(layout::tombstone_name(name.id, *name.publisher)));
+}
+
 }  // namespace
 
 BackupQuery BackupQuery::from(const ExportCursor& cursor) {
@@ -183,12 +192,14 @@ Task<wire::ExportReply> BackupReader::serve(Request request) {
 Task<bool> BackupReader::save_unsettled(dht::Key key, const ExportPage* page) {
   std::set<ImageId> unsettled;
   for (const CopiedItem& item : page->items) {
-    const dht::Entry first = *item.entries.begin();
-    const auto name = first.name.starts_with(layout::kListingKind) ? layout::parse_name(first) : std::nullopt;
-    if (name && !is_settled(store_, name->id)) {
-      unsettled.insert(name->id);
+    for (const dht::Entry& entry : item.entries) {
+      const auto name = entry.name.starts_with(layout::kListingKind) ? layout::parse_name(entry) : std::nullopt;
+      if (name && !is_done(store_, entry, *name)) {
+        unsettled.insert(name->id);
+      }
     }
   }
+  std::erase_if(unsettled, [&](ImageId id) { return is_settled(store_, id); });
   dht::Batch entries;
   for (const ImageId id : unsettled) {
     entries.add(RecordEntries::read(store_, id).current);

@@ -192,5 +192,27 @@ TEST_F(WriteAtOneHolder, OverridesNoLaterEditWhenThatHoldersCopyIsHandedIn) {
   expect_open_bug("backup-revives-a-busy-write", network.texts(1) == BackedUpNetwork::Texts{"a=acknowledged"});
 }
 
+TEST(UnsettledListing, CostsABackupItsRecordOnceAndNotForEachOtherListing) {
+  BackedUpNetwork network;
+  constexpr size_t kListings = 100;
+  for (size_t name = 0; name < kListings; ++name) {
+    network.add(1, {.name = std::to_string(name), .title = std::string(200, 't')});
+  }
+  network.world.run_for(RecordNetwork::kTidyTime);
+  size_t bytes = 0;
+  network.world.fabric().set_filter([&](Address /*from*/, Address /*to*/, std::string_view datagram) {
+    bytes += datagram.size();
+    return true;
+  });
+  const auto cost_of_backup = [&] {
+    bytes = 0;
+    EXPECT_TRUE(network.try_to_back_up(network.node(RecordNetwork::kOurs).publisher().id()));
+    return bytes;
+  };
+  const size_t when_settled = cost_of_backup();
+  network.edit(1, {.name = "1", .title = "edited"});
+  EXPECT_LT(cost_of_backup(), 2 * when_settled);
+}
+
 }  // namespace
 }  // namespace mosaic::search
