@@ -38,7 +38,7 @@ class Website(BaseHTTPRequestHandler):
         with suppress(OSError):
             self.wfile.write(body if self.command == "GET" else b"")
 
-    do_HEAD = do_GET
+    do_HEAD = do_CONNECT = do_GET
 
 
 @contextmanager
@@ -149,6 +149,14 @@ def test_a_server_on_the_proxys_port_is_not_taken_for_the_proxy(peer, site, pict
         site.pages = stranger.pages = {url: (200, {}, picture(1))}
         assert id_at(peer, url) == id_at(peer, "1.tif")
     assert site.requests[0].headers["Proxy-Authorization"] and not stranger.requests
+
+
+@pytest.mark.parametrize("status", [407, 503])
+def test_a_proxy_that_refuses_a_tunnel_is_named(peer, site, monkeypatch, status):
+    for name, value in {"https_proxy": site.url, "no_proxy": "", "NO_PROXY": ""}.items():
+        monkeypatch.setenv(name, value)
+    site.pages[f"localhost:{site.server_port}"] = status, {}, b""
+    assert f"the proxy answers {status}" in refusal_of(peer, f"https://localhost:{site.server_port}/1")
 
 
 def test_no_process_shows_the_urls_of_a_manifest(peer, site, picture):

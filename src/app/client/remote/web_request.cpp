@@ -139,6 +139,9 @@ std::optional<WebAnswer> exchange_with(const Destination& to, const WebRequest& 
   if (!request.file.empty() && !body.file) {
     return WebAnswer{.error = "cannot write " + request.file.string()};
   }
+  if (const long refusal = transfer.get<long>(CURLINFO_HTTP_CONNECTCODE); result != CURLE_OK && refusal >= 300) {
+    return WebAnswer{.error = fmt::format("the proxy answers {}", refusal)};
+  }
   if (result != CURLE_OK && result != CURLE_HTTP_RETURNED_ERROR) {
     return WebAnswer{.error = error.front() != 0 ? error.data() : LIBCURL(curl_easy_strerror)(result),
                      .has_timed_out = result == CURLE_OPERATION_TIMEDOUT};
