@@ -11,12 +11,18 @@ SHIM = """
 #include <stdlib.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <time.h>
+#include <unistd.h>
+static int (*real)(clockid_t, struct timespec*);
+static volatile long* ahead;
+__attribute__((constructor)) static void set_up(void) {
+  real = dlsym(RTLD_NEXT, "clock_gettime");
+  ahead = mmap(0, 8, PROT_READ, MAP_SHARED, open(getenv("CLOCKS_AHEAD"), O_RDONLY), 0);
+}
 int clock_gettime(clockid_t clock, struct timespec* time) {
-  static int (*real)(clockid_t, struct timespec*);
-  static volatile long* ahead;
-  if (!real) real = dlsym(RTLD_NEXT, "clock_gettime");
-  if (!ahead) ahead = mmap(0, 8, PROT_READ, MAP_SHARED, open(getenv("CLOCKS_AHEAD"), O_RDONLY), 0);
+  // A sanitizer reads the clock before any constructor has run.
+  if (!ahead) return syscall(SYS_clock_gettime, clock, time);
   int result = real(clock, time);
   if (clock == CLOCK_REALTIME || clock == CLOCK_BOOTTIME) time->tv_sec += *ahead;
   return result;

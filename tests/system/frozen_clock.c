@@ -4,7 +4,9 @@
 #include <fcntl.h>
 #include <stdlib.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 #include <time.h>
+#include <unistd.h>
 
 static int (*real_clock_gettime)(clockid_t, struct timespec*);
 static volatile long* lost_seconds;
@@ -15,6 +17,10 @@ __attribute__((constructor)) static void set_up(void) {
 }
 
 int clock_gettime(clockid_t clock, struct timespec* time) {
+  // A sanitizer reads the clock before any constructor has run.
+  if (!lost_seconds) {
+    return syscall(SYS_clock_gettime, clock, time);
+  }
   const int result = real_clock_gettime(clock, time);
   if (clock == CLOCK_BOOTTIME) {
     time->tv_sec -= *lost_seconds;
