@@ -15,6 +15,8 @@
 #include <system_error>
 #include <vector>
 
+#include "runtime/sanitizers.h"
+
 namespace mosaic::app {
 namespace {
 
@@ -55,6 +57,10 @@ void confine_to_sockets() {
   allow(kForOpenFiles);
   allow(kForSockets);
   allow(kForItself);
+  if (kHasShadowMemory) {
+    // A sanitizer tells whether memory can be read by writing it to a pipe.
+    allow(std::array{SYS_pipe2});
+  }
   const auto allow_if = [&](uint32_t call, uint32_t argument, uint32_t value) {
     steps.insert(steps.end(), {only_if(call, 4), load(offsetof(seccomp_data, args) + (argument * sizeof(uint64_t))),
                                only_if(value, 1), kAllow, load(offsetof(seccomp_data, nr))});
