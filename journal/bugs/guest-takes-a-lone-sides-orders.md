@@ -10,6 +10,9 @@ It saved them as its own lineage's. We had reasoned that a guest passes nothing 
 
 **Fix.** Such orders are a loan. They are never saved, and the guest drops them as soon as a peer of its own lineage answers. After that it borrows none.
 
+The tester of this fix, a model, found a way that it missed: a borrowed expulsion still marked the guest's folder as expelled for good.
+A guest that is refused during a loan now waits 5 s for its own network, and then exits without that mark.
+
 | option | why it lost |
 | --- | --- |
 | Wait 5 s for a peer of its own lineage first | A guest is likely to be cut off together with its sponsor, and for longer. |
@@ -18,4 +21,4 @@ It saved them as its own lineage's. We had reasoned that a guest passes nothing 
 
 **Cost.** A copy of the ledger while the loan lasts. Nothing on the path of searches or publishes.
 
-**Tests.** `GuestOfALoneSponsor` in `tests/members/sources_test.cpp`. Its three `Keeps` cases failed before.
+**Tests.** `GuestOfALoneSponsor` in `tests/members/sources_test.cpp`. All but `TakesItsOrdersByRejoining` failed before.

@@ -119,6 +119,15 @@ void Duties::note_refusal() {
   if (last_moment_.pending()) {
     return;
   }
+  if (papers_.is_borrowing()) {
+    // Its own network may yet answer.
+    last_moment_.set(peer_.runtime.clock.now() + dht::Lineage::kTimeToMeetKin, [this] {
+      if (papers_.is_borrowing()) {
+        end();
+      }
+    });
+    return;
+  }
   if (ending_.size() == 0 && papers_.has_a_better_card()) {
     ending_.spawn(start_again());
   } else if (ending_.size() == 0 && !peer_.dht.status().ranges.empty()) {
@@ -162,7 +171,11 @@ void Duties::end() {
   Fate fate{Fate::Kind::not_admitted,
             "this peer's invite has ended, since the network was closed or the peer that made it was expelled. Ask for "
             "a new one, and give it with --join"};
-  if (const wire::Order* order = ledger().expulsion_of(own.member, own.invite)) {
+  if (papers_.is_borrowing()) {
+    fate.reason =
+        "the only peers that answer have run `mosaic recover` without this one, and do not admit it. Start it again "
+        "once its own network answers, or ask them for a new invite, and give it with --rejoin --join";
+  } else if (const wire::Order* order = ledger().expulsion_of(own.member, own.invite)) {
     fate = {Fate::Kind::expelled,
             "the network's stewards have expelled this peer" + (order->reason().empty() ? "" : ": " + order->reason())};
   } else if (papers_.has_new_role()) {

@@ -52,6 +52,7 @@ class Papers {
   // The orders that are added from now on are another lineage's. They are not saved, and last until `give_back`.
   void borrow();
   void give_back();
+  bool is_borrowing() const { return before_loan_.has_value(); }
   std::vector<std::string> take_brought_along();
   // Puts one of those back.
   void keep_bringing(std::string order) { brought_along_.push_back(std::move(order)); }

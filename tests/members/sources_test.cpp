@@ -161,6 +161,22 @@ TEST_F(GuestOfALoneSponsor, KeepsThemThroughARestart) {
   EXPECT_EQ(orders_of_the_guest(), peers[0].ledger().digest());
 }
 
+TEST_F(GuestOfALoneSponsor, IsOnlyTurnedAwayByThatSidesExpulsion) {
+  Peer& guest = peers.back();
+  const MemberId member = guest.credentials.admission->card.member();
+  expel(peers[kLive], {.members = {member}, .at_once = true, .drops_unknown = true});
+  start(guest);
+  world.run_for(20s);
+  EXPECT_EQ(guest.fate.value().kind, Fate::Kind::not_admitted);
+  cut_power(guest);
+  start(guest);
+  world.run_for(1s);
+  world.fabric().heal();
+  world.run_for(30s);
+  EXPECT_FALSE(guest.fate);
+  EXPECT_TRUE(asks(guest, peers[0]));
+}
+
 TEST_F(GuestOfALoneSponsor, TakesItsOrdersByRejoining) {
   Peer& guest = peers.back();
   ASSERT_TRUE(rejoin(guest, peers[kLive]));
