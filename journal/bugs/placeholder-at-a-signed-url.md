@@ -25,3 +25,9 @@ The first attempt counted notes, and so missed a placeholder that was kept out, 
 **Cost.** A deletion needs `--force` if twins arrive with it, or while a signed URL of its path is truly blank. If any URL of the path has kept its name since, the queries count as lasting, and the rule does nothing.
 
 **Test.** `test_a_placeholder_ends_no_listing_of_signed_urls_at_one_path`, whose three cases failed before, and `test_twins_at_one_path_hold_up_no_deletion`.
+
+A tester of that fix, a model, got past it with two URLs at each path, and with a signature in the path. So the same count now also runs over all URLs that no path of their own identifies.
+That needs a sign that they were signed anew, a picture that has changed its name. Without it, a rolling collection with twins could never drop its oldest rows.
+
+**Still open.** If as many URLs had the placeholder before, and other ones have it now, that looks just like lasting twins beside some dropped and some added rows. Their texts could tell, but the network forgets those of ended names, so a repeated command would run.
+`test_a_placeholder_is_noticed_across_the_paths_of_signed_urls` has the two mended cases, and this one as an expected failure.

@@ -13,3 +13,6 @@
 **Cost.** None.
 
 **Test.** `test_an_undo_file_does_not_keep_the_listing_of_a_url`.
+
+**Later.** A tester of that fix, a model, gave the undo file after the URLs had been signed anew. It listed the old URL again, in its own collection, and left the bad title. Such a row now fails with advice.
+Giving the texts to the listing that has the row's image would be kinder, but is a guess among twins. The test is `test_an_undo_file_lists_no_url_that_has_been_signed_anew`.

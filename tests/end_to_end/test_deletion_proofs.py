@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 from advice import YES, follow, settle
 from proxy import BUSY, before_first_write, proxying
+from system.marks import open_bug
 from test_mirroring import ALL, edit, folder, names, titles, write_manifest, write_names  # noqa: F401
 from test_remote_pictures import site  # noqa: F401
 from test_syncs import client, peer, scan  # noqa: F401
@@ -261,6 +262,41 @@ def test_a_placeholder_ends_no_listing_of_signed_urls_at_one_path(peer, client, 
         assert {listing.id for listing in client.listings()} == before
 
 
+def sync_at(peer, site, pattern, signature, numbers):
+    urls = (site.url + pattern.format(number=n, work=n // 2, signature=signature) for n in numbers)
+    for number in numbers:
+        Path(f"www/{signature}").mkdir(exist_ok=True)
+        shutil.copy(f"www/{number}.tif", f"www/{signature}")
+    return peer.run("publish", "--delete", *write_manifest(*urls), check=False)
+
+
+@pytest.mark.parametrize(
+    ("pattern", "broken_before"),
+    [
+        ("/work{work}?file={number}.tif&signature={signature}", ()),
+        ("/{signature}/{number}.tif", ()),
+        pytest.param(
+            "/get?file={number}.tif&signature={signature}", (1, 3), marks=open_bug("placeholder-at-a-signed-url")
+        ),
+    ],
+)
+def test_a_placeholder_is_noticed_across_the_paths_of_signed_urls(peer, client, scan, site, pattern, broken_before):
+    listed = set()
+    for night, broken in enumerate((broken_before, (2, 4))):
+        for number in range(1, 8):
+            scan(f"www/{number}.tif", 9 if number in broken else number)
+        sync_at(peer, site, pattern, night, range(1, 8))
+        before, listed = listed, {listing.id for listing in client.listings()}
+        assert before <= listed
+
+
+def test_twins_hold_up_no_deletion_of_the_oldest_urls(peer, client, scan, site):
+    scan("www/5.tif", 4)
+    for numbers in ([1], range(1, 6), range(2, 6)):
+        assert sync_at(peer, site, "/{number}.tif", 0, numbers).returncode == 0
+        assert len(names(client)) == len(numbers)
+
+
 @pytest.mark.parametrize("signatures", [(1, 1, 1), (1, 2, 3)])
 def test_twins_at_one_path_hold_up_no_deletion(peer, client, scan, site, signatures):
     scan("www/twin.tif", 1)
@@ -280,3 +316,13 @@ def test_an_undo_file_does_not_keep_the_listing_of_a_url(peer, client, site):
     assert {listing.title for listing in client.listings()} == {"Right"}
     sync("Right", ALL[1:])
     assert names(client) == [f"{site.url}/{name}" for name in ALL[1:]]
+
+
+def test_an_undo_file_lists_no_url_that_has_been_signed_anew(peer, client, site):
+    for signature, title in ((1, "Right"), (1, "Wrong"), (2, "Wrong")):
+        Path("m.csv").write_text(f"file,title\n{site.url}/1.tif?signature={signature},{title}\n")
+        peer.run("publish", "--delete", "--manifest", "m.csv")
+    before = set(client.listings())
+    done = peer.run("publish", "--manifest", *Path("state/mosaic/undo").iterdir(), check=False)
+    assert done.returncode == 1 and "copy its texts" in done.stderr
+    assert set(client.listings()) == before

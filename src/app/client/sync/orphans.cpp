@@ -424,16 +424,39 @@ class Orphans {
     return suspect;
   }
 
-  // Where several URLs differ only in their query, nothing tells which of them has a listing's row now.
+  // Whether a URL has a picture that the run of that number listed under another name.
+  bool has_moved_since(const std::vector<const File*>& urls, uint64_t run) const {
+    return std::ranges::any_of(urls, [&](const File* url) {
+      return url->pages.size() == 1 && any(holdings_.of(url->pages.front().id), [&](const Entry& entry) {
+               return entry.key.name != tag_of(url->name) && !entry.live && entry.note && entry.note->since == run;
+             });
+    });
+  }
+
+  // Where URLs share a path, or have the signature in it, nothing tells which of them has a listing's row now.
   void require_no_placeholder() {
-    std::set<std::pair<std::string_view, uint64_t>> judged;
+    std::vector<const File*> unmatched;
+    for (const auto& [path, urls] : urls_named_) {
+      if (urls.size() != 1 || urls.front()->name == path) {
+        std::ranges::copy(urls, std::back_inserter(unmatched));
+      }
+    }
+    std::set<std::pair<std::string_view, uint64_t>> paths;
+    std::set<uint64_t> runs;
     for (const Orphan& orphan : orphans_) {
-      const std::string_view path = without_hidden_query(orphan.entry->live->name);
-      const uint64_t run = orphan.entry->note->since;
-      if (!orphan.doubt.is_null() || urls_named_[path].size() < 2 || !judged.emplace(path, run).second) {
+      if (!orphan.doubt.is_null() || !selection_.whole_folders().at(orphan.collection).is_of_urls) {
         continue;
       }
-      if (const File* url = placeholder_among(urls_named_[path], run)) {
+      const std::string_view path = without_hidden_query(orphan.entry->live->name);
+      const uint64_t run = orphan.entry->note->since;
+      const File* url = nullptr;
+      if (urls_named_[path].size() > 1 && paths.emplace(path, run).second) {
+        url = placeholder_among(urls_named_[path], run);
+      }
+      if (url == nullptr && runs.insert(run).second && has_moved_since(unmatched, run)) {
+        url = placeholder_among(unmatched, run);
+      }
+      if (url != nullptr) {
         refuse(fmt::format("{} may serve a placeholder for a missing picture. If it does not, add --force", url->name));
       }
     }

@@ -189,6 +189,12 @@ class Sync {
     }
     const bool is_stranger = explore(worker, position);
     require_row_to_mean_file(selection_, position, run_, survey_, worker.peer);
+    const auto is_listed = [&](const Page& page) { return survey_.at({tag_of(file.name), page.id}).is_live(); };
+    if (file.is_borrowed && std::ranges::none_of(file.pages, is_listed)) {
+      throw Rejected(
+          "bad_request",
+          "its URL or its picture has changed since the undo file was saved; copy its texts into your manifest");
+    }
     file.has_failed = false;
     // A dry run saves no look in the network.
     if (!is_stranger || options_.dry_run) {
