@@ -28,3 +28,6 @@ So a cut still passes if every row has one, before a link to the same site, and 
 
 It costs one more request for each suspect link, which is conditional if the server allows that. A dead one fails the row before it, until its row has all its cells.
 `test_a_row_that_is_cut_just_before_a_link_to_its_own_site_is_not_used` failed before in all four cases, and `test_a_short_row_whose_link_yields_a_picture_is_no_cut` in one of two.
+
+**A third regression,** found by a tester of that fix, a model. The guard was needed after all, since `--force` overrules an unknown URL and not a bad row. A cut row now counts as bad, and the test of a name that was cut off also runs with `--force`.
+A link that yields a blank picture counts as yielding one.

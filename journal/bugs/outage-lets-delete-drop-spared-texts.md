@@ -13,3 +13,8 @@
 **Cost.** A read of a look for each such listing that lacks a kind of text, and only if a listing with texts is about to go.
 
 **Test.** `test_a_rescan_that_cannot_be_read_keeps_the_texts_that_it_lacks`, whose two cases failed before.
+
+**Later.** A tester of that fix, a model, did the same with a night of placeholders, and with blanks at URLs that were signed anew. Earlier listings now stand in whenever none of a file's pages is listed under its name, and so do those that wait for a signed URL.
+No command is offered that would give the texts to the placeholder. The test is `test_a_night_of_placeholders_drops_no_texts_that_a_rescan_lacks`.
+
+**Still open.** If the rescan's row is missing from one export, both listings go, and the rescan returns without a doubt. The texts stay in the deleted listing's note. `test_a_rescan_that_was_deleted_with_its_original_is_offered_the_texts` is expected to fail.

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 from advice import YES, follow, settle
 from proxy import BUSY, before_first_write, proxying
-from system.marks import open_bug
+from system.marks import open_bug, require
 from test_mirroring import ALL, edit, folder, names, titles, write_manifest, write_names  # noqa: F401
 from test_remote_pictures import site  # noqa: F401
 from test_syncs import client, peer, scan  # noqa: F401
@@ -197,6 +197,26 @@ def test_a_rescan_that_cannot_be_read_keeps_the_texts_that_it_lacks(peer, client
     assert titles(client) == [(name, "One")] and len(names(client)) == 3
 
 
+@pytest.mark.parametrize("is_signed", [False, True])
+@pytest.mark.parametrize("is_blank", [False, True])
+def test_a_night_of_placeholders_drops_no_texts_that_a_rescan_lacks(peer, client, scan, site, is_signed, is_blank):
+    def sync(night):
+        rows = "".join(f"{site.url}/{file.name}{f'?night={night}' * is_signed},CC0\n" for file in Path("www").iterdir())
+        Path("m.csv").write_text(f"file,rights\n{rows}")
+        return peer.run("publish", "--manifest", "m.csv", "--replace", "--delete", check=False)
+
+    sync(1)
+    (name,) = (name for name in names(client) if "/1.tif" in name)
+    edit(client, name, title="One")
+    Path("www/1.tif").unlink()
+    scan("www/new.tif", 1.1)
+    assert "lacks its texts" in sync(2).stdout
+    for file in Path("www").iterdir():
+        subprocess.run(["vips", "black", file, "300", "300"], check=True) if is_blank else scan(file, 9)
+    assert "--title" not in sync(3).stdout
+    assert titles(client) == [(name, "One")]
+
+
 @pytest.mark.parametrize("name", ["third.tif", "1.tif"])
 def test_a_further_renamed_rescan_is_offered_the_latest_texts_first(peer, client, scan, folder, name):
     command = ("f", "--replace", "--delete")
@@ -326,3 +346,17 @@ def test_an_undo_file_lists_no_url_that_has_been_signed_anew(peer, client, site)
     done = peer.run("publish", "--manifest", *Path("state/mosaic/undo").iterdir(), check=False)
     assert done.returncode == 1 and "copy its texts" in done.stderr
     assert set(client.listings()) == before
+
+
+@open_bug("outage-lets-delete-drop-spared-texts")
+def test_a_rescan_that_was_deleted_with_its_original_is_offered_the_texts(peer, client, scan, site):
+    def sync(*files):
+        Path("m.csv").write_text("file,rights\n" + "".join(f"{site.url}/{name},CC0\n" for name in (*files, *ALL[1:])))
+        return peer.run("publish", "--manifest", "m.csv", "--delete", check=False)
+
+    sync("1.tif")
+    edit(client, f"{site.url}/1.tif", title="One")
+    scan("www/new.tif", 1.1)
+    require("lacks its texts" in sync("new.tif").stdout, "the doubt")
+    sync()
+    assert sync("new.tif").returncode == 1 or titles(client)

@@ -186,11 +186,12 @@ def test_a_short_row_whose_link_yields_a_picture_is_no_cut(peer, client, site, h
     assert titles(client) == ["Harbour", "Mill"]
 
 
-def test_a_cut_row_loses_no_listing_whose_name_was_cut_off(peer, client, site):
+@pytest.mark.parametrize("options", [[], ["--force"]])
+def test_a_cut_row_loses_no_listing_whose_name_was_cut_off(peer, client, site, options):
     others = "".join(f"{site.url}/{number}.tif,Mill,M{number}\n" for number in (2, 3, 4))
     for night, title in enumerate(["Harbour", f"See\n{site.url}/page"]):
         Path("m.csv").write_text(f"file,title,listing name\n{site.url}/1.tif?sig={night},{title},H\n{others}")
-        peer.run("publish", "--manifest", "m.csv", "--delete", check=False)
+        peer.run("publish", "--manifest", "m.csv", "--delete", *options, check=False)
         assert titles(client) == ["Harbour", "Mill", "Mill", "Mill"]
 
 

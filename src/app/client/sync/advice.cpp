@@ -110,8 +110,8 @@ class Advice {
 
   Json give_for_orphan(const std::string& name) {
     message_ = fmt::format("{} has its look, and lacks its texts", as_utf8(path_));
-    if (file_.pages.empty()) {
-      message_ += ". If they are that file's, sync again once it can be read";
+    if (std::ranges::count(file_.pages, doubt_.pages.front(), &Page::id) == 0) {
+      message_ += ". If they are that file's, sync again once it can be read and shows its own picture";
     } else {
       offer("they are that file's", alone(&doubt_.choices.front(), false) + only_pages());
     }

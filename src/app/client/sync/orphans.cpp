@@ -282,13 +282,13 @@ class Orphans {
   }
 
   // What the page would have if it took the texts that are lost with `old`. Nothing if it has them.
-  std::optional<Texts> inheritance_of(const Entry& old, const File& file, ImageId page) const {
-    const std::optional<Listing>& heir = holdings_.at({tag_of(file.name), page}).live;
+  std::optional<Texts> inheritance_of(const Entry& old, const File& file, Key page) const {
+    const std::optional<Listing>& heir = holdings_.at(page).live;
     if (!heir) {
       return std::nullopt;
     }
     // A page that documents share has the texts of each.
-    const bool is_copy = page == old.key.image && (old.note->is_moving || old.note->pages == 1);
+    const bool is_copy = page.image == old.key.image && (old.note->is_moving || old.note->pages == 1);
     Texts texts = heir->texts;
     for (const size_t text : left_out(file)) {
       if (!old.live->texts[text].empty() && (is_copy || texts[text].empty())) {
@@ -310,10 +310,10 @@ class Orphans {
     images.insert(images.begin(), old.key.image);
     Json doubt;
     for (const ImageId image : images) {
-      for (const size_t position : holders_[image]) {
+      for (const auto& [position, key] : holders_[image]) {
         const File& file = selection_.files[position];
-        const std::optional<Texts> texts = inheritance_of(old, file, image);
-        if (!texts && image == old.key.image && holdings_.at({tag_of(file.name), image}).live) {
+        const std::optional<Texts> texts = inheritance_of(old, file, key);
+        if (!texts && image == old.key.image && holdings_.at(key).live) {
           return nullptr;
         }
         if (texts && doubt.is_null()) {
@@ -324,16 +324,19 @@ class Orphans {
     return doubt;
   }
 
-  // Those of a file that cannot be read now are the ones that it had when it was listed.
-  std::vector<ImageId> pages_of(const File& file) const {
-    std::vector<ImageId> pages;
-    std::ranges::transform(file.pages, std::back_inserter(pages), &Page::id);
-    for (const Entry* entry : file.pages.empty() ? holdings_.named(tag_of(file.name)) : Entries()) {
+  // Where its pages are listed. A file that is unreadable or in doubt may still stand for its earlier listings.
+  std::vector<Key> keys_of(const File& file) const {
+    std::vector<Key> keys;
+    for (const Page& page : file.pages) {
+      keys.push_back({tag_of(file.name), page.id});
+    }
+    const bool is_listed = std::ranges::any_of(keys, [&](Key key) { return holdings_.at(key).is_live(); });
+    for (const Entry* entry : is_listed ? Entries() : holdings_.named(tag_of(file.name))) {
       if (entry->live && entry->note && entry->note->is_claimed_by(file.collection)) {
-        pages.push_back(entry->key.image);
+        keys.push_back(entry->key);
       }
     }
-    return pages;
+    return keys;
   }
 
   // Each costs a request for its look, so it takes only those that lack a kind of text which an orphan has.
@@ -343,11 +346,21 @@ class Orphans {
       std::ranges::transform(all.live->texts, orphan.entry->live->texts, all.live->texts.begin(), std::ranges::max);
     }
     std::vector<ImageId> images;
+    const auto add = [&](size_t position, Key page) {
+      holders_[page.image].emplace_back(position, page);
+      if (inheritance_of(all, selection_.files[position], page)) {
+        images.push_back(page.image);
+      }
+    };
     for (size_t position = 0; position < selection_.files.size(); ++position) {
-      for (const ImageId page : pages_of(selection_.files[position])) {
-        holders_[page].push_back(position);
-        if (inheritance_of(all, selection_.files[position], page)) {
-          images.push_back(page);
+      for (const Key page : keys_of(selection_.files[position])) {
+        add(position, page);
+      }
+    }
+    for (const auto& [collection, entries] : kept_) {
+      for (const Entry* entry : entries) {
+        if (!selection_.has_file_named(entry->live->name) && awaits_url(*entry)) {
+          add(urls_named_[without_hidden_query(entry->live->name)].front() - selection_.files.data(), entry->key);
         }
       }
     }
@@ -541,7 +554,7 @@ class Orphans {
   size_t awaited_rescans_ = 0;
   // These two are made when first needed. The second has the files' positions.
   Likeness::Finder find_lookalikes_;
-  std::map<ImageId, std::vector<size_t>> holders_;
+  std::map<ImageId, std::vector<std::pair<size_t, Key>>> holders_;
 };
 
 }  // namespace

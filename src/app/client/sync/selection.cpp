@@ -249,6 +249,12 @@ void Selection::take_iiif(Batch& batch) {
   }
 }
 
+void Selection::note_cut_row() {
+  if (const auto urls = whole_folders_.find(collection_of_urls()); urls != whole_folders_.end()) {
+    urls->second.unreadable_part = options_.manifest;
+  }
+}
+
 Link Selection::link_to(const std::string& url) const {
   // Nothing tells a stranger's table from the user's own.
   const bool is_of_a_row = !options_.manifest.empty() && !urls_.contains(url);

@@ -31,6 +31,8 @@ class Selection {
   Link link_to(const std::string& url) const;
   // The whole network runs on loopback, so it shows a picture from there to nobody who could not fetch it.
   void note_network_on_loopback() { stays_on_this_machine_ = true; }
+  // Its name may be cut off, so no URL's listing may go.
+  void note_cut_row();
   // Zero if there is none.
   Place manifest() const { return manifest_; }
   bool is_one_file() const { return is_one_file_; }

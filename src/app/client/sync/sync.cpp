@@ -157,6 +157,7 @@ class Sync {
       } catch (const Rejected& rejected) {
         if (rejected.code != "no_features") {
           const std::lock_guard lock(mutex);
+          selection_.note_cut_row();
           cut_rows_[row.file] = fmt::format(
               "lines {} and {} may be one row, since the second yields no picture; quote a cell that holds a line "
               "break, or give each row a cell for each heading",
