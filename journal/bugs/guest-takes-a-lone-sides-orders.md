@@ -12,6 +12,7 @@ It saved them as its own lineage's. We had reasoned that a guest passes nothing 
 
 The tester of this fix, a model, found a way that it missed: a borrowed expulsion still marked the guest's folder as expelled for good.
 A guest that is refused during a loan now waits 5 s for its own network, and then exits without that mark.
+The same tester saw searches answered by borrowed orders for two round trips after the partition ended. A guest now answers `busy` during a loan.
 
 | option | why it lost |
 | --- | --- |

@@ -63,7 +63,7 @@ Task<std::optional<Fetched>> Exchange::fetch(Address peer, bool is_silent) {
   if (!fetched || fetched->doubt != Fetched::Doubt::none) {
     co_return std::nullopt;
   }
-  if (began >= suspected_at_ && !std::exchange(has_compared_, true) &&
+  if (began >= suspected_at_ && !papers_.is_borrowing() && !std::exchange(has_compared_, true) &&
       papers_.ledger().digest() != digest_before_gap_) {
     ++gaps_filled_;
   }

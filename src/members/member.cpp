@@ -20,6 +20,9 @@ Member::Member(Runtime& runtime, Papers& papers)
 bool Member::is_informed() const {
   // The last survivor of a network has nobody to hear from.
   constexpr Duration kAloneAfter = 2s;
+  if (papers_.is_borrowing()) {
+    return false;
+  }
   return exchange_.has_compared() ||
          lobby_.runtime.clock.now() >= (last_answer_ ? *last_answer_ + kLongSilence : started_ + kAloneAfter);
 }

@@ -144,8 +144,10 @@ TEST_F(GuestOfALoneSponsor, KeepsTheOrdersOfItsNetworkIfBothAnswer) {
 TEST_F(GuestOfALoneSponsor, KeepsThemIfItsNetworkAnswersLater) {
   start(peers.back());
   world.run_for(20s);
+  EXPECT_FALSE(peers.back().member->is_informed());
   world.fabric().heal();
   world.run_for(1min);
+  EXPECT_TRUE(peers.back().member->is_informed());
   EXPECT_EQ(orders_of_the_guest(), peers[0].ledger().digest());
   EXPECT_TRUE(asks(peers.back(), peers[0]));
 }
