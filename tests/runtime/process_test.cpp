@@ -10,6 +10,7 @@
 
 #include "runtime/real/doze.h"
 #include "runtime/real/folder_disk.h"
+#include "runtime/real/mapping_faults.h"
 #include "tests/runtime/real_process.h"
 
 namespace mosaic::real {
@@ -243,6 +244,15 @@ TEST_F(RealProcess, NamesAMappedFileWhoseReadersWouldNotNoticeItsLoss) {
   mapping->expect_unchecked_reads();
   std::filesystem::resize_file(folder / "data/list", 0);
   EXPECT_EXIT(std::exit(mapping->bytes().front()), testing::KilledBySignal(SIGBUS), "cannot read /.*/data/list: ");
+}
+
+TEST_F(RealProcess, CountsAPageThatItReadsAsZeros) {
+  std::ofstream(folder / "data/log") << "lost";
+  const auto mapping = runtime().disk.map("log");
+  std::filesystem::resize_file(folder / "data/log", 0);
+  const size_t before = count_failed_pages();
+  EXPECT_EQ(mapping->bytes().front(), '\0');
+  EXPECT_EQ(count_failed_pages(), before + 1);
 }
 
 TEST_F(RealProcess, EndsRatherThanSyncAFileThatWasDeleted) {

@@ -130,6 +130,10 @@ class CopiedFolder final : public BackupSource {
   }
   double progress() const override { return page_.next ? static_cast<double>(page_.next->key) / 0x1p64 : 1; }
   std::optional<std::string> flaw() const override {
+    // A log ends in zeros, so its checksums cannot show every page that failed.
+    if (real::count_failed_pages() > failed_before_) {
+      return "has a part that the disk failed to read; the folders of other peers may have what it lacks";
+    }
     const storage::StoreTotals totals = store_.totals();
     if (totals.damage_found == 0 && !totals.opened_torn) {
       return has_damaged_orders_
@@ -141,6 +145,7 @@ class CopiedFolder final : public BackupSource {
   }
 
  private:
+  size_t failed_before_ = real::count_failed_pages();
   // Its time never passes, so the store begins no merge and no checkpoint.
   simulated::World world_{0};
   Runtime& idle_ = world_.add_host().runtime();

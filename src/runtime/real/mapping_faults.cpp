@@ -36,6 +36,7 @@ struct Watched {
 struct Watch {
   std::mutex mutex;
   std::string_view advice;
+  size_t failed_pages = 0;
   // By their starts.
   std::map<const char*, Watched> mappings;
 };
@@ -103,6 +104,7 @@ void on_fault(int signal, siginfo_t* fault, void* /*context*/) {
       auto& [start, mapping] = *std::prev(after);
       if (const off_t offset = address - start; std::cmp_less(offset, mapping.size)) {
         if (mapping.may_have_zeros && replace_page(start, mapping, offset - (offset % getpagesize()))) {
+          ++watch().failed_pages;
           errno = interrupted_error;
           return;
         }
@@ -144,6 +146,11 @@ void forbid_zeros_in(std::string_view mapped) {
 void forget_mapping(std::string_view mapped) {
   const std::lock_guard lock(watch().mutex);
   watch().mappings.erase(mapped.begin());
+}
+
+size_t count_failed_pages() {
+  const std::lock_guard lock(watch().mutex);
+  return watch().failed_pages;
 }
 
 }  // namespace mosaic::real

@@ -19,5 +19,7 @@ void watch_mapping(std::string_view mapped, std::filesystem::path file, ino_t in
 // For a mapping whose readers would not notice zeros: its damage ends the process too.
 void forbid_zeros_in(std::string_view mapped);
 void forget_mapping(std::string_view mapped);
+// Of all mappings so far. Such a page may have been read as zeros.
+size_t count_failed_pages();
 
 }  // namespace mosaic::real
