@@ -37,7 +37,11 @@ def fill(peer, keeps_on_until=0):
 def busy_at_full_stores(site, peer):
     """The record of so small an image passes at a full store, and its postings do not."""
     ballast, rows = fill(peer), descriptors(2, 12)
-    aim(peer.publish(rows, name="n", replace=True, deadline_ms=2000).status == 503, "busy")
+    status = peer.publish(rows, name="n", replace=True, deadline_ms=2000).status
+    assert status in (200, 503)
+    if status == 200:
+        assert sure(lambda: peer.get(id_of(rows), "/audit"))["min_copies"] >= 3
+    aim(status == 503, "busy")
     return id_of(rows), ballast, time.monotonic()
 
 
