@@ -455,5 +455,17 @@ A model that wrote none of these changes read their diffs. In the system tests a
 | `test_backups.py`, `test_membership.py`, `test_picture_files.py`, `test_tiff_and_raw_files.py` | Imports, a moved helper, more cases | as strict, or stricter |
 | `test_remote_pictures.py` | An empty collection has an empty list of manifests | As strict. The old form required a bug |
 
-Four tests still skip when their fault misses: one each in `test_forks.py` and `test_lone_machines.py`, and two in `test_unfinished_replacements.py`.
-By reading, `test_the_old_image_stays_though_the_finisher_was_away` also skips if every old image is gone after the back-out, so **a loss can pass for a missed fault**.
+Four tests still skipped when their fault misses: one each in `test_forks.py` and `test_lone_machines.py`, and two in `test_unfinished_replacements.py`.
+By reading, `test_the_old_image_stays_though_the_finisher_was_away` also skipped if every old image is gone after the back-out, so **a loss could pass for a missed fault**.
+
+## After that reading
+
+The tester of the peers' fixes, a model that wrote none of these changes, read them.
+
+| test | change | verdict |
+| --- | --- | --- |
+| the four that skipped | They begin again with new peers, and fail after five misses (`tests/system/aiming.py`) | stricter |
+| `test_the_old_image_stays_though_the_finisher_was_away` | No name may lack both images, and every old image must stay after the back-out. Only the clock makes a run a miss | Stricter. Nobody has seen the new assertion fail |
+| the set-up `busy_at_full_stores` | It begins again where it used to fail | **Looser**, since a 500 or an unaudited 200 passed for a miss. It now fails on both, which no second reader has checked |
+| `AHandoverAcrossRegions…` | It again requires complete searches with results, within 200 ms, and 220 while the news spreads | Stricter than before, and looser than the 160 ms of 0.5.0, since records are confirmed |
+| `WriteAtOneHolder`, `TidyingBesideALostRange` | The set-up moved into a fixture | as strict |
