@@ -11,3 +11,6 @@
 **Cost.** A collection with a body of an unknown type, or a canvas on a canvas, now exits with 1, and `--delete` refuses there.
 
 **Test.** `test_a_picture_is_not_lost_by_the_way_in_which_it_is_typed`.
+
+**Later.** A tester of that fix, a model, still lost a picture that became the second item of a `Choice` after a video, and one typed `foaf:Document` with the format `image/jpeg`.
+A choice now yields its first option that is no other medium, and a body with an image's format is a picture whatever its type. A sync therefore publishes such pictures, which it passed over before. The same test has the cases.

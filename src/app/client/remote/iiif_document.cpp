@@ -52,9 +52,25 @@ bool has_type(const Json& object, Names endings) {
   });
 }
 
+bool is_picture(const Json& body) {
+  return type_of(body).empty() || has_type(body, {"image"}) ||
+         (is_url(link_in(body)) && lower_case(string_of(field(body, {"format"}))).starts_with("image/"));
+}
+
 bool is_other_medium(const Json& body) {
-  return has_type(body,
-                  {"sound", "audio", "video", "text", "textualbody", "document", "dataset", "model", "physicalobject"});
+  return !is_picture(body) && has_type(body, {"sound", "audio", "video", "text", "textualbody", "document", "dataset",
+                                              "model", "physicalobject"});
+}
+
+// The first that may be a picture, or else the first.
+const Json& chosen_from(const Json& choice) {
+  for (const char* name : {"default", "items", "item"}) {
+    const std::span<const Json> options = each(field(choice, {name}));
+    if (const auto found = std::ranges::find_if_not(options, is_other_medium); found != options.end()) {
+      return *found;
+    }
+  }
+  return first(field(choice, {"default", "items", "item"}));
 }
 
 bool lists_members(const Json& collection) {
@@ -207,14 +223,14 @@ class Reader {
   void add_body(const Json& body, const LabelChange& outer_label, const Json& selector) {
     const LabelChange label = label_within(outer_label, body);
     if (has_type(body, {"choice"})) {
-      add_body(first(field(body, {"default", "items"})), label, selector);
-    } else if (has_type(body, {"composite", "list", "independents"})) {
+      add_body(chosen_from(body), label, selector);
+    } else if (has_type(body, {"composite", "list", "independents"}) && !has_type(body, {"image"})) {
       for (const Json& item : contents_of(body, {"items", "item"}, label)) {
         add_body(item, label, selector);
       }
     } else if (has_type(body, {"specificresource"})) {
       add_body(field(body, {"source", "full"}), label, body.contains("selector") ? first(body["selector"]) : selector);
-    } else if (type_of(body).empty() || has_type(body, {"image"})) {
+    } else if (is_picture(body)) {
       if (const std::string url = url_of(body, selector); is_url(url)) {
         document_.rows.push_back({.file = url, .label = label, .part_of = url == link_in(body) ? "" : link_in(body)});
       } else {
