@@ -8,10 +8,10 @@ Heeding former ids over HTTP caused it, so no release has it.
 
 **Cause.** The peer read the same page number with version 4 of the features. That version passed over pages 2 to 4, so its page 2 is today's page 5.
 
-**Fix.** A later page has a former id only if both versions count the same number of pages.
+**Fix.** A later page has a former id only if both versions count the same number of pages. The first try went by the page that was asked for. A tester of that fix, a model, showed that a request without one reads a later page if the first is blank. It now goes by the pages that were read.
 
 **Not covered.** Over HTTP, the pages that were passed over do not follow the first page's removal or withdrawal, as they do in a sync.
 
-**Test.** `test_unless_removed_takes_no_page_for_the_one_that_had_its_number`.
+**Test.** `test_unless_removed_takes_no_page_for_the_one_that_had_its_number`, and `test_nor_does_it_for_the_page_after_a_blank_one`.
 
 **Cost.** None.

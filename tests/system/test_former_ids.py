@@ -162,6 +162,15 @@ def test_unless_removed_takes_no_page_for_the_one_that_had_its_number(peer):
     assert patiently(lambda: peer.publish(file, name="b.tif", page=2, unless_removed=True)).status == 200
 
 
+def test_nor_does_it_for_the_page_after_a_blank_one(peer):
+    pages = [detailed(page, (300, 220)).resize((2400 >> page, 1760 >> page)) for page in range(4)]
+    pages[0].paste("white", (0, 0, *pages[0].size))
+    file = save("a.tif", *pages, detailed(7)).read_bytes()
+    peer.save(file, name="a.tif", page=5, title="Last")
+    peer.save(file, name="a.tif", title="Second", unless_removed=True)
+    assert listed(peer) == [("a.tif", "Last"), ("a.tif", "Second")]
+
+
 @takes_minutes(1)
 def test_a_move_undoes_no_removal_that_races_with_it(site, peer):
     distant = site.distant_client(peer, 100)

@@ -122,6 +122,11 @@ Failure::Kind kind_of(vision::Refusal::Kind kind) {
   return Failure::Kind::busy;
 }
 
+// Of one file, as two versions have read it. If they count its pages otherwise, a later number is another page's.
+bool is_same_page(const vision::Paging& one, const vision::Paging& other) {
+  return one.page == other.page && (one.page == 1 || one.pages == other.pages);
+}
+
 }  // namespace
 
 Failure failure_of(vision::Refusal refusal) { return {kind_of(refusal.kind), std::move(refusal.message)}; }
@@ -195,8 +200,7 @@ Task<Outcome<vision::Features>> ImageReader::extract_with_former_ids(std::string
     if (!former && former.failure().kind == Failure::Kind::busy) {
       co_return former;
     }
-    // If it counted the pages otherwise, this number was another page's.
-    if (!former || (page > 1 && former->paging.pages != present->paging.pages)) {
+    if (!former || !is_same_page(former->paging, present->paging)) {
       break;
     }
     former_ids->insert(search::ImageId::of(former->descriptors));
