@@ -359,7 +359,7 @@ std::optional<Objection> object_to_stamp(storage::DiskStore& store, const dht::E
 }
 
 // As with the whole statement, no part may rank below what it follows, or a merge would put that back.
-std::optional<Objection> object_to_part_stamps(const Arrival& arrival) {
+std::optional<Objection> object_to_part_stamps(const Arrival& arrival, bool is_fresh) {
   const StoredRecord& record = arrival.record;
   PartStamps least{};
   if (const auto stored = std::ranges::find(record.listings, arrival.slot, &StoredListing::slot);
@@ -371,8 +371,12 @@ std::optional<Objection> object_to_part_stamps(const Arrival& arrival) {
              removal && !arrival.statement.known_to_be_ended()) {
     least = all_parts_at(removal->stamp);
   }
+  // One that gives every part must still hear of the removal, or a withdrawal from before that would outrank it.
+  const bool misses_a_removal = is_fresh && arrival.statement.amends() == 0 &&
+                                Stamp{arrival.statement.withdrawal_stamp()} < least.at(kThumbnailPart) &&
+                                live_listing(record, arrival.slot) == nullptr;
   if (const PartStamps own = part_stamps_of(arrival.statement);
-      arrival.statement.part_ages().empty() || latest_of(own, least) == own) {
+      arrival.statement.part_ages().empty() || (latest_of(own, least) == own && !misses_a_removal)) {
     return std::nullopt;
   }
   return Objection{
@@ -400,7 +404,8 @@ std::optional<Objection> object_to_listing(storage::DiskStore& store, const dht:
     }
   }
   std::optional<Objection> objection = object_to_size(arrival);
-  return !objection && (is_fresh || listing.signed_version() != 0) ? object_to_part_stamps(arrival) : objection;
+  return !objection && (is_fresh || listing.signed_version() != 0) ? object_to_part_stamps(arrival, is_fresh)
+                                                                   : objection;
 }
 
 // An empty entry only deletes the text of a listing that the fence has ended.

@@ -175,6 +175,22 @@ TEST_F(Forks, PreconditionsNoticeAMergedText) {
   expect_after_merging({}, "");
 }
 
+TEST(AnOlderBackup, WithdrawsNoThumbnailOfALaterPublishThatGivesEveryPart) {
+  const std::array<std::function<void(BackedUpNetwork&)>, 3> endings = {
+      [](BackedUpNetwork& network) { network.end(1); }, [](BackedUpNetwork& network) { network.end(1, "a"); },
+      [](BackedUpNetwork& network) { ASSERT_TRUE(network.replace(kOurs, picture(2), {.name = "a"})); }};
+  for (const auto& end : endings) {
+    BackedUpNetwork network;
+    network.add(1, {.name = "a", .withdraws_thumbnail = true});
+    const Backup backup = network.back_up();
+    end(network);
+    network.add(1, {.name = "a", .title = "A", .url = "https://example.org/a", .rights = "CC0"});
+    ASSERT_EQ(network.thumbnail(1), "thumbnail");
+    network.restore(backup);
+    EXPECT_EQ(network.thumbnail(1), "thumbnail");
+  }
+}
+
 TEST_F(Forks, NoListingOfAnEarlierLevelBorrowsAText) {
   then(one).edit(1, {.name = "a", .title = "new"});
   then(other).edit(1, {.name = "a", .rights = "CC0"});
