@@ -9,10 +9,10 @@
 **Fix.** At level 1 a restore refuses such a listing, and a merge makes none.
 Letting a second restore add the stamps to a stored listing would mend it afterwards. But any guest could then put an earlier title back on each listing from level 1.
 
-**A second way.** The tester of the operator's tools, a model, had a side of level 2 rejoin a network with holders of 0.5.0. The hand-in passed no such check, so the title was lost for good.
-Now it keeps such a record in its `not-merged` file, for a restore once level 2 is open. Until then the network has nothing of that record from this side.
-A peer that has just rejoined is at level 1 whatever its network is, so it judges only once it has routes and its store has synced.
+**Open for hand-ins.** The tester of the operator's tools, a model, had a side of level 2 rejoin a network with holders of 0.5.0. A hand-in passes no such check, so a borrowed title was lost for good, in 2 of 2 runs. It needs real peers of 0.5.0, and has no test. Open level 2 in the network before such a side rejoins.
+
+We tried keeping such a record in the `not-merged` file, and a restore at level 2 then gave everything back. But until someone ran that, the network also lacked the listing's own edits, and served a thumbnail that had been withdrawn. That is worse, so we undid it. Handing it in as well would not help, since a second restore mends nothing.
 
 **Not covered.** A restore at a peer of 0.5.0 cannot refuse.
 
-**Tests.** `Forks.NoListingOfAnEarlierLevelBorrowsAText`, and `Forks.AHandInKeepsABorrowedTextAsABackupOnlyAtAnEarlierLevel`.
+**Test.** `Forks.NoListingOfAnEarlierLevelBorrowsAText`.

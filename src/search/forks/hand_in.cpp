@@ -4,7 +4,6 @@
 
 #include "dht/consensus/lineage.h"
 #include "dht/consensus/overruled_copies.h"
-#include "dht/directory/directory.h"
 #include "dht/gather.h"
 #include "search/archive/archive_file.h"
 
@@ -209,15 +208,6 @@ Task<std::optional<std::string>> HandIn::hand_in_traces(std::string_view file) {
 }
 
 Task<> HandIn::absorb(CopiedItem* item, Absorbed* total) {
-  // A peer that has just rejoined must first hear of the network's level, and save it.
-  for (bool knows_level = false; restorer_.refuse_later_level(*item);) {
-    if (knows_level) {
-      ++total->refused;
-      co_return;
-    }
-    knows_level = dht_.directory().has_routes() && co_await store_.sync();
-    co_await Sleep(runtime_.clock, kRetryPause);
-  }
   for (;;) {
     const Outcome<Absorbed> outcome = co_await restorer_.absorb(*item, runtime_.clock.now() + kTimeToAbsorb);
     if (outcome || outcome.failure().kind != Failure::Kind::busy) {

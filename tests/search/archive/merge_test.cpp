@@ -219,32 +219,6 @@ TEST(ForksBeforePartStamps, ASyncOfALostListingErasesNoTextOrWithdrawalThatRetur
                   recovered.texts(1) == Texts{"a=kept"} && recovered.thumbnail(1).empty());
 }
 
-TEST_F(Forks, AHandInKeepsABorrowedTextAsABackupOnlyAtAnEarlierLevel) {
-  then(one).edit(1, {.name = "a", .title = "new"});
-  then(other).edit(1, {.name = "a", .rights = "CC0"});
-  other.restore(one.back_up());
-  // As a peer does that has rejoined, and has only that file. Returns what it keeps.
-  const auto hand_in = [&](BackedUpNetwork& network) {
-    network.crash(kOurs);
-    network.world.host(kOurs).disk().wipe();
-    Disk& disk = network.world.host(kOurs).runtime().disk;
-    EXPECT_TRUE(network.world.run(disk.replace(SetAsideFile{.number = 1}.name(), archive_of(other.back_up()))));
-    network.start(kOurs);
-    network.world.run_for(2min);
-    const auto kept = disk.map("not-merged-0000000000000001.backup");
-    return kept ? ArchiveReader(kept->bytes()).rest() : Backup();
-  };
-  BackedUpNetwork earlier(3, 0, {}, {.highest = kLevelOfPartStamps - 1});
-  BackedUpNetwork upgraded(4);
-  upgraded.restore(hand_in(earlier));
-  EXPECT_EQ(earlier.texts(1), Texts());
-  EXPECT_EQ(upgraded.texts(1), Texts{"a=new"});
-
-  BackedUpNetwork present(5);
-  EXPECT_TRUE(hand_in(present).empty());
-  EXPECT_EQ(present.texts(1), Texts{"a=new"});
-}
-
 TEST_F(Forks, ABorrowedTextCannotBeForged) {
   then(one).edit(1, {.name = "a", .title = "signed"});
   then(other).edit(1, {.name = "a", .rights = "CC0"});
