@@ -12,7 +12,7 @@ Heeding former ids over HTTP caused it, so no release has it.
 
 It is not enough to see that `read_legacy` found nothing live: a rival may have moved the listing meanwhile, and the 404 would be false. A rival saves the new listing before it ends the old, so the present id is read last.
 
-**Still open.** A removal by the former id looks for no intent. A tester of this fix, a model, had it answer `removed: 1` beside a move that answered 200, at 3 of 24 offsets (10 before the fix). The picture stays listed, as it would if the removal had come just after the move. Remove it by name. No test shows this.
+**Still open.** A removal by the former id looks for no intent. A tester of this fix, a model, had it answer `removed: 1` beside a move that answered 200, at 3 of 24 offsets (10 before the fix). The picture stays listed, as it would if the removal had come just after the move. Remove it by name. `test_nor_a_removal_by_the_former_id` expects that failure.
 
 **Test.** `test_a_move_undoes_no_removal_that_races_with_it`, and `test_racing_moves_all_succeed` against that false 404.
 

@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 from PIL import Image, ImageEnhance, ImageSequence
 
-from .marks import takes_minutes
+from .marks import open_bug, takes_minutes
 from .peers import PROGRAM, patiently, sure
 from .pictures import detailed, save
 from .test_tiff_and_raw_files import raw_file
@@ -182,6 +182,21 @@ def test_a_move_undoes_no_removal_that_races_with_it(site, peer):
         move = partial(distant.publish, file, name=name, unless_removed=True)
         moved, removal = together(move, partial(peer.remove_named, name), delays=[0, step / 10])
         if moved.status in (200, 404) and removal.status == 200:
+            assert peer.catalogue(name=name) == []
+
+
+@open_bug("move-from-a-former-id-undoes-a-removal", sometimes=True)
+@takes_minutes(1)
+def test_nor_a_removal_by_the_former_id(site, peer):
+    distant = site.distant_client(peer, 100)
+    Path("a.psd").write_bytes(file := cut_out())
+    features = features_of_version_4(Path("a.psd"))
+    for step in range(24):
+        name = f"{step}.psd"
+        remove = partial(peer.remove, peer.save(features, name=name), name=name)
+        move = partial(distant.publish, file, name=name, unless_removed=True)
+        moved, removal = together(move, remove, delays=[0, step / 10])
+        if moved.status in (200, 404) and removal.status == 200 and removal.body["removed"]:
             assert peer.catalogue(name=name) == []
 
 
