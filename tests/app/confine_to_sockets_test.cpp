@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <gtest/gtest.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 #include <array>
@@ -11,7 +12,7 @@
 namespace mosaic::app {
 namespace {
 
-[[noreturn]] void exit_with_the_first_surprise() {
+void exit_with_the_first_surprise() {
   const pid_t parent = getppid();
   confine_to_sockets();
   const auto is_refused = [](int result) { return result < 0 && errno == ENOSYS; };
@@ -19,7 +20,8 @@ namespace {
                                is_refused(socket(AF_UNIX, SOCK_STREAM, 0)), is_refused(kill(parent, 0)),
                                is_refused(execl("/bin/false", "false", nullptr))};
   const auto* surprise = std::ranges::find(as_promised, false);
-  _exit(surprise == as_promised.end() ? 0 : 10 + static_cast<int>(surprise - as_promised.begin()));
+  // Before a function that never returns, the address sanitizer makes a call that the filter refuses.
+  syscall(SYS_exit_group, surprise == as_promised.end() ? 0 : 10 + static_cast<int>(surprise - as_promised.begin()));
 }
 
 TEST(ConfineToSockets, LeavesNoWayToFilesOrProcesses) {
