@@ -31,6 +31,17 @@ TEST_F(Tickets, TenJoinersRaceForThreeUsesThroughPowerCutsOfTheSponsor) {
   }
 }
 
+TEST_F(Tickets, AdmitNobodyWhileTheSponsorCannotSaveTheUse) {
+  found(4);
+  const Ticket ticket = ticket_from(peers[0], {.uses = 1});
+  Peer& joiner = add();
+  peers[0].host.disk().set_failing(true);
+  EXPECT_FALSE(world.run(redeem_for(joiner, ticket)));
+  peers[0].host.disk().set_failing(false);
+  world.run_for(1min);
+  EXPECT_TRUE(world.run(redeem_for(joiner, ticket)));
+}
+
 TEST_F(Tickets, StayUsedUpAtASponsorOnAnOldDisk) {
   found(4);
   const Ticket ticket = ticket_from(peers[0], {.uses = 1});

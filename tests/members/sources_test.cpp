@@ -200,6 +200,18 @@ TEST_F(PartedLineages, APeerThatRejoinsBringsItsBlocksButNotItsClosing) {
   EXPECT_EQ(peers[0].ledger().blocks().images.size(), 1);
 }
 
+// It knows nothing of the guests that the other side has admitted since.
+TEST_F(PartedLineages, APeerThatRejoinsBringsNoClosingThoughItKeepsEveryHolder) {
+  const Order closing = draft(peers[0], {});
+  Peer& lone = part();
+  lone.papers->add(closing);
+  world.run_for(10s);
+  ASSERT_TRUE(lone.ledger().is_closed());
+  world.fabric().heal();
+  ASSERT_TRUE(rejoin(lone, peers[0]));
+  expect_the_live_side_open();
+}
+
 TEST_F(PartedLineages, APeerThatRejoinsBringsNoExpulsionOfAHolder) {
   expel(peers[0], {});
   Peer& lone = part();
