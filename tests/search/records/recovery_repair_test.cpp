@@ -5,6 +5,7 @@
 
 #include "dht/directory/directory.h"
 #include "index/postings/ending.h"
+#include "search/records/catalogue_entry.h"
 #include "search/records/new_record.h"
 #include "search/records/statement.h"
 #include "tests/open_bug.h"
@@ -513,6 +514,19 @@ TEST_P(AfterRecovery, ACatalogueThatWasSetBackLearnsOfRemovalsAgain) {
 TEST_P(AfterRecovery, AnImageWhoseEntryWasLostCanBeRemovedByNameAtOnce) {
   doomed = range_apart_from_postings();
   const std::vector<uint32_t> numbers = publish(false, true);
+  lose_doomed_range();
+  expect_removal_by_name(numbers);
+}
+
+TEST_P(AfterRecovery, SuchAnImageCanBeRemovedByNameWhileItsEntryCannotBeSaved) {
+  doomed = range_apart_from_postings();
+  const std::vector<uint32_t> numbers = publish(false, true);
+  for (const size_t peer : strangers_to(doomed.first)) {
+    network.node(peer).dht().add_write_guard([](const dht::Entry& entry) {
+      const bool is_listed = entry.name.starts_with(layout::kCatalogueKind) && listed_label(entry.value);
+      return is_listed ? std::optional<std::string>("") : std::nullopt;
+    });
+  }
   lose_doomed_range();
   expect_removal_by_name(numbers);
 }
