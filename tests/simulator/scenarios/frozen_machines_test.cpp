@@ -221,6 +221,45 @@ TEST(AHandoverAcrossRegions, CostsNoSecondFarClockWhileItsNewsSpreads) {
   EXPECT_LT(time_of_search(asker) / 1ms, 200);
 }
 
+TEST(AHandoverAcrossRegions, CostsAProofFromBeforeItsNewsASecondFarClock) {
+  Simulation simulation(1, {.peers = 24, .machines = 24, .regions = 3, .index = {.split_at = 1'000'000}});
+  Cluster& cluster = simulation.cluster;
+  simulation.require_settling();
+  simulation.world.fabric().set_links([&cluster](Address from, Address to) {
+    const auto region_of = [&](Address address) { return cluster.peer_at(address)->node->dht().self().region; };
+    return simulated::Link{.delay = region_of(from) == region_of(to) ? 10ms : 75ms};
+  });
+  simulation.run_for(30s);
+  const index::Plan plan = index::Plan::stripe(index::kFirstWord, 2, index::Cause::length, 0);
+  Peer& asker = *cluster.holders_of(plan.successor(0)).front();
+  dht::Reads& reads = asker.node->dht().reads();
+  const auto time_of_lookup = [&](index::Word word, dht::ReadProof& proof) {
+    const Time began = asker.host.clock().now();
+    std::optional<index::Lookups> lookups;
+    const auto on_read = [&](uint64_t tag, std::optional<std::string_view> answer) { lookups->on_read(tag, answer); };
+    dht::ReadSession session(reads, began + 2s, on_read, &proof);
+    lookups.emplace(asker.node->index(), session,
+                    [](uint32_t, const storage::Nearest* hits) { EXPECT_NE(hits, nullptr); });
+    lookups->add({.word = word});
+    simulation.world.run(session.finish());
+    EXPECT_TRUE(simulation.world.run(proof.holds(began + 2s)));
+    return asker.host.clock().now() - began;
+  };
+  for (int i = 0; i < 20; ++i) {
+    dht::ReadProof proof(reads);
+    time_of_lookup(index::kFirstWord, proof);
+  }
+
+  dht::ReadProof before(reads);
+  Peer& holder = *cluster.holders_of(index::kFirstWord).front();
+  ASSERT_TRUE(simulation.world.run(holder.node->index().propose({plan}, holder.host.clock().now() + 10s)));
+  ASSERT_TRUE(simulation.run_until([&] { return !asker.node->index().vocabulary().retirements().empty(); }, 10s));
+  dht::ReadProof after(reads);
+  simulation.run_for(200ms);
+  EXPECT_LT(time_of_lookup(plan.successor(0), after) / 1ms, 150);
+  EXPECT_GE(time_of_lookup(plan.successor(0), before) / 1ms, 150);
+}
+
 // Returns whether any peer was misled.
 bool freeze_after_a_rumour(uint64_t seed) {
   Simulation simulation(seed, {.peers = 21, .machines = 7});
