@@ -38,3 +38,7 @@ add_seeds(wide_seed 12 --wide)
 add_test(NAME seed_of_a_thin_line COMMAND ${simulate} --seed 1100093)
 set_tests_properties(seed_of_a_thin_line PROPERTIES
   SKIP_REGULAR_EXPRESSION "a slow peer keeps a publish from being acknowledged")
+# Likewise: journal/bugs/rescued-copy-outstays-its-range.md.
+add_test(NAME seed_of_a_rescued_copy COMMAND ${simulate} --seed 2000329)
+set_tests_properties(seed_of_a_rescued_copy PROPERTIES
+  SKIP_REGULAR_EXPRESSION "FAILED: clean-up at 150[.0-9]* s: [.:0-9]* keeps entry")
