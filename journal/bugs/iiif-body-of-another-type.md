@@ -14,3 +14,6 @@
 
 **Later.** A tester of that fix, a model, still lost a picture that became the second item of a `Choice` after a video, and one typed `foaf:Document` with the format `image/jpeg`.
 A choice now yields its first option that is no other medium, and a body with an image's format is a picture whatever its type. A sync therefore publishes such pictures, which it passed over before. The same test has the cases.
+
+A third tester, a model, found that this took texts in SVG or DjVu for pictures, so every sync of such a collection failed. Only a format that we read now overrules the type.
+The same tester lost a picture behind a clip of a video. A choice now tries its options in turn until one yields a picture or a problem. The test has a case of each.

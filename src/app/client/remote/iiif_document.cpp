@@ -52,25 +52,20 @@ bool has_type(const Json& object, Names endings) {
   });
 }
 
+// Texts and models also come as SVG, DjVu or DWG, which no extractor reads.
+bool has_readable_format(const Json& body) {
+  const std::string format = lower_case(string_of(field(body, {"format"})));
+  return std::ranges::any_of(std::array{"jp", "png", "tif", "webp", "gif", "bmp", "hei", "avif", "jxl"},
+                             [&](const char* start) { return format.starts_with(fmt::format("image/{}", start)); });
+}
+
 bool is_picture(const Json& body) {
-  return type_of(body).empty() || has_type(body, {"image"}) ||
-         (is_url(link_in(body)) && lower_case(string_of(field(body, {"format"}))).starts_with("image/"));
+  return type_of(body).empty() || has_type(body, {"image"}) || (is_url(link_in(body)) && has_readable_format(body));
 }
 
 bool is_other_medium(const Json& body) {
   return !is_picture(body) && has_type(body, {"sound", "audio", "video", "text", "textualbody", "document", "dataset",
                                               "model", "physicalobject"});
-}
-
-// The first that may be a picture, or else the first.
-const Json& chosen_from(const Json& choice) {
-  for (const char* name : {"default", "items", "item"}) {
-    const std::span<const Json> options = each(field(choice, {name}));
-    if (const auto found = std::ranges::find_if_not(options, is_other_medium); found != options.end()) {
-      return *found;
-    }
-  }
-  return first(field(choice, {"default", "items", "item"}));
 }
 
 bool lists_members(const Json& collection) {
@@ -223,7 +218,7 @@ class Reader {
   void add_body(const Json& body, const LabelChange& outer_label, const Json& selector) {
     const LabelChange label = label_within(outer_label, body);
     if (has_type(body, {"choice"})) {
-      add_body(chosen_from(body), label, selector);
+      add_first_picture_of(body, label, selector);
     } else if (has_type(body, {"composite", "list", "independents"}) && !has_type(body, {"image"})) {
       for (const Json& item : contents_of(body, {"items", "item"}, label)) {
         add_body(item, label, selector);
@@ -238,6 +233,24 @@ class Reader {
       }
     } else if (!is_other_medium(body)) {
       report(label, fmt::format("shows something of the unknown type {}", type_of(body)));
+    }
+  }
+
+  void add_first_picture_of(const Json& choice, const LabelChange& label, const Json& selector) {
+    const auto count_outcomes = [this] { return document_.rows.size() + document_.problems.size(); };
+    const size_t before = count_outcomes();
+    bool has_options = false;
+    for (const char* name : {"default", "items", "item"}) {
+      for (const Json& option : each(field(choice, {name}))) {
+        has_options = true;
+        add_body(option, label, selector);
+        if (count_outcomes() > before) {
+          return;
+        }
+      }
+    }
+    if (!has_options) {
+      report(label, kNoPicture);
     }
   }
 
