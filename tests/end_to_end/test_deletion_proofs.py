@@ -310,6 +310,19 @@ def test_a_placeholder_is_noticed_across_the_paths_of_signed_urls(peer, client, 
         assert before <= listed
 
 
+def test_a_placeholder_at_signed_urls_is_noticed_beside_an_unsigned_one(peer, client, scan, site):
+    scan("www/poster.tif", 20)
+    listed = set()
+    for night, broken in enumerate(((), (2, 4))):
+        Path(f"www/{night}").mkdir()
+        for number in range(1, 8):
+            scan(f"www/{night}/{number}.tif", 9 if number in broken else number)
+        urls = [f"{site.url}/{night}/{number}.tif" for number in range(1, 8)]
+        peer.run("publish", "--delete", *write_manifest(f"{site.url}/poster.tif", *urls), check=False)
+        before, listed = listed, {listing.id for listing in client.listings()}
+        assert len(listed) >= 8 and before <= listed
+
+
 def test_twins_hold_up_no_deletion_of_the_oldest_urls(peer, client, scan, site):
     scan("www/5.tif", 4)
     for numbers in ([1], range(1, 6), range(2, 6)):

@@ -414,17 +414,22 @@ class Orphans {
     }
   }
 
+  // Whether it has had its present name since the run of that number.
+  bool has_kept_its_name(const File& url, uint64_t run) const {
+    return any(holdings_.named(tag_of(url.name)),
+               [&](const Entry& entry) { return entry.live && entry.note && entry.note->since <= run; });
+  }
+
   // One of these URLs that may serve a placeholder for a picture which the run of that number has listed. Null if none
   // may, or if they have not been signed anew since.
   const File* placeholder_among(const std::vector<const File*>& urls, uint64_t run) const {
-    const auto is_as_old = [&](const Entry& entry) { return entry.live && entry.note && entry.note->since <= run; };
     const auto is_of_that_run = [&](const Entry& entry) {
       return entry.note && entry.note->since == run && entry.was_listed() && !entry.is_removed();
     };
     std::map<ImageId, size_t> showing;
     const File* suspect = nullptr;
     for (const File* url : urls) {
-      if (any(holdings_.named(tag_of(url->name)), is_as_old)) {
+      if (has_kept_its_name(*url, run)) {
         return nullptr;
       }
       const auto has_spread = [&](ImageId image) {
@@ -437,13 +442,16 @@ class Orphans {
     return suspect;
   }
 
-  // Whether a URL has a picture that the run of that number listed under another name.
-  bool has_moved_since(const std::vector<const File*>& urls, uint64_t run) const {
-    return std::ranges::any_of(urls, [&](const File* url) {
+  // The same among those with new names, if more pictures of that run have moved to such URLs than have stayed. A few
+  // renamed ones in a manifest of plain URLs are no sign of signatures.
+  const File* placeholder_among_renamed(std::vector<const File*> urls, uint64_t run) const {
+    const size_t stayed = std::erase_if(urls, [&](const File* url) { return has_kept_its_name(*url, run); });
+    const size_t moved = std::ranges::count_if(urls, [&](const File* url) {
       return url->pages.size() == 1 && any(holdings_.of(url->pages.front().id), [&](const Entry& entry) {
                return entry.key.name != tag_of(url->name) && !entry.live && entry.note && entry.note->since == run;
              });
     });
+    return moved > stayed ? placeholder_among(urls, run) : nullptr;
   }
 
   // Where URLs share a path, or have the signature in it, nothing tells which of them has a listing's row now.
@@ -466,8 +474,8 @@ class Orphans {
       if (urls_named_[path].size() > 1 && paths.emplace(path, run).second) {
         url = placeholder_among(urls_named_[path], run);
       }
-      if (url == nullptr && runs.insert(run).second && has_moved_since(unmatched, run)) {
-        url = placeholder_among(unmatched, run);
+      if (url == nullptr && runs.insert(run).second) {
+        url = placeholder_among_renamed(unmatched, run);
       }
       if (url != nullptr) {
         refuse(fmt::format("{} may serve a placeholder for a missing picture. If it does not, add --force", url->name));
