@@ -44,3 +44,25 @@ The tests found three more that fixes had caused: removals that counted 0 across
 The last had been in `2ddb282f` already, and had passed about 19,000 bursts on real peers. It needs a stall at one step.
 
 A real 0.5.0 was rolled to the new code, back and forward again, and level 2 was opened, with 1,179 writes and no loss. The commands and the Python client of 0.5.0 still worked.
+
+## Before 0.6.0
+
+Three testers were started on `ffe5ac53`, but two got deadlines that had already passed, and tested nothing. The third, of the clients, found one loss that a fix had caused.
+Three more then had the same programs for 30 to 60 minutes each.
+
+| on `ffe5ac53` | losses | wrong answers | holes | hangs, health and others |
+| --- | --- | --- | --- | --- |
+| the core, with a record of about 143,000 requests, on up to 112 peers | 3 | 1 | 0 | 0 |
+| clients and connectors | 4 | 3 | 0 | 2 |
+| the operator's tools | 2 | 1 | 0 | 3 |
+
+The checker of the manual found one hole.
+
+| on the fixes of those | finds | of those, caused by a fix |
+| --- | --- | --- |
+| the peers | 5 | 1, which was undone |
+| the sync and downloads | 4 | 1 |
+| the fixes of those finds | 4 | 1 |
+
+So the three parts gave 21, 18 and 19 new bugs in turn. **The rate has not fallen since the first fixes**, and more testers would find more.
+Most finds on the fixes were other ways to the same bug, which the fix had missed. No tester has had the last two changes to the commands, for IIIF choices and for placeholders.
