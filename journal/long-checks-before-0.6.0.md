@@ -1,0 +1,49 @@
+# The long checks before 0.6.0
+
+Run by a fixer, a model, for the first time since [those of 0.5.0](long-checks-after-the-fixes.md). All ran at idle priority on 32 shared cores, at load averages of 70 to 220.
+The figures are of a4ab321d. None of the checks showed a memory error or a race in `src/`, a loss or a wrong answer.
+
+## Sanitizers
+
+| | address and undefined behaviour | thread |
+| --- | --- | --- |
+| C++ tests | 1,925, which is all but the seeds, stress rows and models. One failed | the 483 of `runtime`, `transport`, `vision`, `extractor`, `storage`, `app` and `tools`. One failed |
+| real processes, without the package's and `tests/system` | 890 passed, and 12 failed | 895 passed, and 7 failed |
+
+Both C++ failures, eight of the 12 and one of the 7 were [faults of sanitized builds](bugs/sanitizers-stop-the-port-mapper.md), and are fixed.
+
+The other ten were runs under load, and we put them down to starvation. Nine were of the promise check, where the commonest refusal was that the network was overloaded.
+They missed expectations of progress, such as 20 publishes in a row, or never reached their later faults. They broke no other promise. In the tenth, a rolling upgrade, 3,590 of 3,789 searches were complete where 99.9% must be.
+We had no quiet cores on which to confirm that, so those tests have no verdict under a sanitizer.
+
+## Seeds and models
+
+All 77 checks of the models passed. Of 4,125 seeds from 2000001, with 1.1 million acknowledged writes, four failed:
+
+| seed | check | cause |
+| --- | --- | --- |
+| 2000329 | clean-up | new: [a rescued copy outstays its range's outage](bugs/rescued-copy-outstays-its-range.md) |
+| 2000626, 2002506 | progress | a slow peer delayed a publish. The first is [a thin line](bugs/thin-line-is-suspended-late.md), suspended after 16 s and only in some ranges. The second was not traced |
+| 2002892 | recovery | [full disks forgot a mark](bugs/full-disks-forget-a-mark.md): two of five were full, and a third came back old |
+
+## Mutations
+
+We ran 436, which is all but the one that is marked as redundant. Named tests noticed 429, and none by running out of time.
+`tombstone-covers-nothing` is among those, but first had to be mended: its pattern still matched, and the result did not compile. `--check` cannot see that.
+
+Seven went unnoticed, and each has a test now. The reasons are from reading, but for the first.
+
+| mutation | tried against | why it passed | now noticed by |
+| --- | --- | --- | --- |
+| `lost-texts-undo-a-replacement` | all 1,686 tests | A finished replacement has a version of the present epoch, so the rule matters only between its two steps | `LostTexts.UndoNoReplacementThatHasTakenOnlyItsFirstStep` |
+| `restart-forgets-overruled-copies` | all | not traced | `OverruledCopies.AreTheSameAfterARestart` |
+| `uses-are-not-synced` | the likeliest 242, and more | The network saves each use too | `Tickets.AdmitNobodyWhileTheSponsorCannotSaveTheUse` |
+| `rejoiner-brings-its-closing` | the likeliest 234, and more | The test's closing also expelled holders, which another rule refuses | `PartedLineages.APeerThatRejoinsBringsNoClosingThoughItKeepsEveryHolder` |
+| `names-not-announced` | the likeliest 378, and its suite | The catalogue's entries follow too soon | `AfterRecovery.SuchAnImageCanBeRemovedByNameWhileItsEntryCannotBeSaved` |
+| `cut-twins-not-counted` | the likeliest 556, and its suites | The ordinary lookups of that test are cut short too | `TwinSearch.IsIncompleteIfOneLookupWasCutShort` |
+| `retirements-are-no-handovers` | the likeliest 451, and its suites | not traced. It [once failed](changed-tests.md) the test of an upload | `AHandoverAcrossRegions.CostsAProofFromBeforeItsNewsASecondFarClock` |
+
+In four of them a second rule covered the first in the only test that it had. Only running the mutations shows that.
+
+**What made it fit.** All the tests take about half an hour of CPU for one mutation. A script of our own ran eight copies, and ordered the tests by the words that they share with the rule,
+by which suites had noticed other mutations of the same file, and by their speed. Within 150 s of tests, that settled over nine in ten. The 22 mutations of headers took up to 16 minutes each, mostly to build.
