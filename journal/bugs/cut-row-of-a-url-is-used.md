@@ -24,7 +24,7 @@ We also wrote a guard for `--delete`, since a listing's name may have been cut o
 
 The link is only suspect if the table has a full row, or the two lines differ in their sites or in having an ending. Otherwise a table of short rows would be fetched twice, and each dead URL would fail its neighbour.
 So a cut still passes if every row has one, before a link to the same site, and no URL has an ending. So does one before a link that yields a picture, or ends like one.
-`test_a_row_that_is_cut_before_a_page_with_a_pictures_ending_is_not_used` is expected to fail.
+`test_a_row_that_is_cut_before_a_link_to_a_picture_keeps_its_texts` and `test_a_row_that_is_cut_before_a_page_with_a_pictures_ending_is_not_used` are expected to fail.
 
 It costs one more request for each suspect link, which is conditional if the server allows that. A dead one fails the row before it, until its row has all its cells.
 `test_a_row_that_is_cut_just_before_a_link_to_its_own_site_is_not_used` failed before in all four cases, and `test_a_short_row_whose_link_yields_a_picture_is_no_cut` in one of two.

@@ -17,4 +17,15 @@
 **Later.** A tester of that fix, a model, did the same with a night of placeholders, and with blanks at URLs that were signed anew. Earlier listings now stand in whenever none of a file's pages is listed under its name, and so do those that wait for a signed URL.
 No command is offered that would give the texts to the placeholder. The test is `test_a_night_of_placeholders_drops_no_texts_that_a_rescan_lacks`.
 
-**Still open.** If the rescan's row is missing from one export, both listings go, and the rescan returns without a doubt. The texts stay in the deleted listing's note. `test_a_rescan_that_was_deleted_with_its_original_is_offered_the_texts` is expected to fail.
+## A missing row
+
+The same tester left the rescan's row out of one export. Both listings went, and the rescan returned without a doubt, since a page that has a deleted listing of its own looked no further.
+
+**Fix.** A returning page is in doubt if it lacks a text of a lookalike that was noted before it, was deleted in the same run, and has not returned. Both answers keep the texts that the page had.
+We could not reuse the doubt of a new picture, whose "another work" clears all texts.
+
+**Not taken.** Sparing the original when its lookalike goes too, which would keep a deleted series public. Asking about every deleted lookalike, which would stop most fillings of a form that return.
+
+**Cost.** One question for a later filling of a form that returns alone, and lacks a kind of text. An original and a rescan that were first synced together raise none.
+
+**Test.** `test_a_rescan_that_was_deleted_with_its_original_is_offered_the_texts`, which was an expected failure, and `test_an_original_that_was_deleted_with_its_rescan_returns_without_a_doubt`.

@@ -16,7 +16,7 @@ We took steps and not brightness, since any two landscapes share a bright top.
 | different photographs, and different pages of text in one layout | 42 of 42 |
 | pyramids of 1 bit, of text and dithered photographs | 11 of 16, and all with the cells of 24 pixels that they now get |
 
-**What is still believed.** Two levels in a row vouch for the smaller ones, in which fine lines alias: when we compared all six levels, 8 of 16 pyramids of text got false pages. So `test_a_page_that_continues_a_pyramids_sizes_is_published` is expected to fail. A file's first two pyramids vouch for the rest, or else reading each page of a book would decode all of it.
+**What is still believed.** Two levels in a row vouch for the smaller ones, in which fine lines alias: when we compared all six levels, 8 of 16 pyramids of text got false pages. So `test_a_page_that_continues_a_pyramids_sizes_is_published` is expected to fail. A file's first two pyramids vouch for the rest, or else reading each page of a book would decode all of it. So is the case of two in `test_pages_that_halve_after_true_pyramids_are_published`.
 
 **Cost.** An unmarked pyramid of 11 megapixels takes 0.30 s of CPU in place of 0.22. Each later page of such a book pays for two pyramids.
 

@@ -33,5 +33,5 @@ That needs a sign that they were signed anew, a picture that has changed its nam
 `test_a_placeholder_is_noticed_across_the_paths_of_signed_urls` has the two mended cases, and this one as an expected failure.
 
 **A second tester,** a model, turned that guard off with one unsigned URL in the manifest, and `--delete` ended three real listings. The guard now passes over URLs that have kept their names, if more pictures have moved than stayed.
-Passing over them always would have refused deletions in every plain manifest with a blank page and one renamed URL. So a manifest in which most URLs are unsigned is still unguarded. That has no test.
-`test_a_placeholder_at_signed_urls_is_noticed_beside_an_unsigned_one` failed before.
+Passing over them always would have refused deletions in every plain manifest with a blank page and one renamed URL. So a manifest in which most URLs are unsigned is still unguarded.
+`test_a_placeholder_at_signed_urls_is_noticed_beside_unsigned_ones` failed before with one of them, and is expected to fail with eight.

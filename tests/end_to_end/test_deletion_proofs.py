@@ -310,17 +310,19 @@ def test_a_placeholder_is_noticed_across_the_paths_of_signed_urls(peer, client, 
         assert before <= listed
 
 
-def test_a_placeholder_at_signed_urls_is_noticed_beside_an_unsigned_one(peer, client, scan, site):
-    scan("www/poster.tif", 20)
+@pytest.mark.parametrize("unsigned", [1, pytest.param(8, marks=open_bug("placeholder-at-a-signed-url"))])
+def test_a_placeholder_at_signed_urls_is_noticed_beside_unsigned_ones(peer, client, scan, site, unsigned):
+    posters = [f"{site.url}/{Path(scan(f'www/poster{n}.tif', 20 + n)).name}" for n in range(unsigned)]
     listed = set()
     for night, broken in enumerate(((), (2, 4))):
         Path(f"www/{night}").mkdir()
         for number in range(1, 8):
             scan(f"www/{night}/{number}.tif", 9 if number in broken else number)
         urls = [f"{site.url}/{night}/{number}.tif" for number in range(1, 8)]
-        peer.run("publish", "--delete", *write_manifest(f"{site.url}/poster.tif", *urls), check=False)
+        peer.run("publish", "--delete", *write_manifest(*posters, *urls), check=False)
         before, listed = listed, {listing.id for listing in client.listings()}
-        assert len(listed) >= 8 and before <= listed
+        require(night > 0 or len(listed) == 7 + unsigned, "the first sync")
+        assert before <= listed
 
 
 def test_twins_hold_up_no_deletion_of_the_oldest_urls(peer, client, scan, site):
@@ -361,15 +363,66 @@ def test_an_undo_file_lists_no_url_that_has_been_signed_anew(peer, client, site)
     assert set(client.listings()) == before
 
 
-@open_bug("outage-lets-delete-drop-spared-texts")
-def test_a_rescan_that_was_deleted_with_its_original_is_offered_the_texts(peer, client, scan, site):
-    def sync(*files):
-        Path("m.csv").write_text("file,rights\n" + "".join(f"{site.url}/{name},CC0\n" for name in (*files, *ALL[1:])))
-        return peer.run("publish", "--manifest", "m.csv", "--delete", check=False)
+@pytest.mark.parametrize(("pages", "options"), [((5, 6, 7), ()), ((5, 6.1), ("--replace",))])
+def test_an_undo_file_lists_no_page_that_its_document_has_gained(peer, client, scan, site, pages, options):
+    def sync(title, *files):
+        Path("m.csv").write_text("file,title\n" + "".join(f"{site.url}/{name},{title}\n" for name in (*files, *ALL)))
+        peer.run("publish", "--replace", "--delete", "--manifest", "m.csv")
 
-    sync("1.tif")
+    scan("www/album.tif", 5, 6)
+    sync("Right", "album.tif"), sync("Wrong", "album.tif")
+    undo = ("publish", *options, "--manifest", *Path("state/mosaic/undo").iterdir())
+    before = {listing.id for listing in client.listings()}
+    scan("www/album.tif", *pages)
+    done = peer.run(*undo, check=False)
+    assert {listing.id for listing in client.listings()} == before
+    assert done.returncode == 1 and "sync your manifest first" in done.stderr
+    sync("Wrong", "album.tif")
+    peer.run(*undo)
+    assert {listing.title for listing in client.listings()} == {"Right"}
+    sync("Right")
+    assert names(client) == [f"{site.url}/{name}" for name in ALL]
+
+
+def test_an_undo_file_puts_back_the_texts_beside_a_removed_page(peer, client, scan, site):
+    scan("www/album.tif", 5, 6)
+    for title in ("Right", "Wrong"):
+        Path("m.csv").write_text(f"file,title\n{site.url}/album.tif,{title}\n")
+        pages = peer.ask("publish", "--manifest", "m.csv")["files"][0]["page_ids"]
+    peer.run("remove", pages[1])
+    peer.run("publish", "--manifest", *Path("state/mosaic/undo").iterdir())
+    assert [(listing.id, listing.title) for listing in client.listings()] == [(pages[0], "Right")]
+
+
+def sync_rights(peer, site, *files):
+    Path("m.csv").write_text("file,rights\n" + "".join(f"{site.url}/{name},CC0\n" for name in (*files, *ALL[1:])))
+    return peer.run("publish", "--manifest", "m.csv", "--delete", check=False)
+
+
+@pytest.fixture
+def deleted_pair(peer, client, scan, site):
+    """The original had a title, and its renamed rescan a link. One export lacked both rows."""
+    sync_rights(peer, site, "1.tif")
     edit(client, f"{site.url}/1.tif", title="One")
     scan("www/new.tif", 1.1)
-    require("lacks its texts" in sync("new.tif").stdout, "the doubt")
-    sync()
-    assert sync("new.tif").returncode == 1 or titles(client)
+    require("lacks its texts" in sync_rights(peer, site, "new.tif").stdout, "the doubt")
+    edit(client, f"{site.url}/new.tif", url="https://example.org/new")
+    require(sync_rights(peer, site).returncode == 0 and len(names(client)) == 3, "the deletion")
+
+
+@pytest.mark.parametrize("title", ["One", ""])
+def test_a_rescan_that_was_deleted_with_its_original_is_offered_the_texts(peer, client, site, deleted_pair, title):
+    rescan = f"{site.url}/new.tif"
+    assert sync_rights(peer, site, "new.tif").returncode == 1
+    settle(peer, {rescan: "--title=One" if title else "--title=''"}, "--manifest", "m.csv", "--delete")
+    # The answer lasts through another absence.
+    for files in (["new.tif"], [], ["new.tif"]):
+        assert sync_rights(peer, site, *files).returncode == 0
+    assert [(one.title, one.url) for one in client.listings(name=rescan)] == [(title, "https://example.org/new")]
+
+
+@pytest.mark.parametrize("files", [["1.tif"], ["1.tif", "new.tif"]])
+def test_an_original_that_was_deleted_with_its_rescan_returns_without_a_doubt(peer, client, site, deleted_pair, files):
+    assert sync_rights(peer, site, *files).returncode == 0
+    assert titles(client) == [(f"{site.url}/1.tif", "One")]
+    assert len(names(client)) == 3 + len(files)

@@ -203,6 +203,15 @@ def test_a_row_that_is_cut_before_a_page_with_a_pictures_ending_is_not_used(peer
     assert titles(client) == []
 
 
+@open_bug("cut-row-of-a-url-is-used")
+def test_a_row_that_is_cut_before_a_link_to_a_picture_keeps_its_texts(peer, client, site):
+    Path("www/detail").write_bytes(Path("www/3.tif").read_bytes())
+    for title in ("Harbour", f"See\n{site.url}/detail"):
+        Path("m.csv").write_text(f"file,title,rights\n{site.url}/1.tif,{title},InC\n{site.url}/2.tif,Mill,CC0\n")
+        peer.run("publish", "--manifest", "m.csv", check=title == "Harbour")
+    assert sorted((one.title, one.rights) for one in client.listings()) == [("Harbour", "InC"), ("Mill", "CC0")]
+
+
 def test_a_dead_link_fails_alone_if_all_rows_are_short_and_alike(peer, client, site):
     Path("www/1.tif").rename("www/1")
     Path("m.csv").write_text(f"file,title,rights\n{site.url}/1,Harbour\n{site.url}/2,Mill\n")

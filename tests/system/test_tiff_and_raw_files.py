@@ -312,6 +312,15 @@ def test_a_page_that_continues_a_pyramids_sizes_is_published(site):
     assert len(peer.catalogue()) == 2
 
 
+@pytest.mark.parametrize("pyramids", [1, pytest.param(2, marks=open_bug("pages-that-halve-pass-for-a-pyramid"))])
+def test_pages_that_halve_after_true_pyramids_are_published(site, pyramids):
+    peer = site.found(3)[0]
+    works = [*(work for work in range(pyramids) for _ in range(4)), 10, 11, 12, 13]
+    pages = (detailed(work, (300, 220)).resize((2400 >> n % 4, 1760 >> n % 4)) for n, work in enumerate(works))
+    peer.must("publish", save("album.tif", *pages))
+    assert len(peer.catalogue()) == pyramids + 4
+
+
 def test_a_plans_pyramid_that_drops_pixels_is_one_page(site):
     peer = site.found(3)[0]
     plan, chance = Image.new("L", (1500, 1100), 255), np.random.default_rng(1)

@@ -83,6 +83,13 @@ class Advice {
         offer_choices();
         offer("it is another work", alone(&kNoTexts, false) + only_pages());
         break;
+      case Kind::deleted_with_original:
+        offer("it is a rescan of that", alone(&doubt_.choices.front(), false) + only_pages());
+        offer("it is another work", alone(&doubt_.choices.back(), false) + only_pages());
+        break;
+      case Kind::page_after_undo_file:
+        message_ += "; sync your manifest first, or copy the texts into it";
+        break;
       case Kind::two_sets_of_texts:
       case Kind::shared_page:
         offer_choices();
@@ -265,7 +272,10 @@ std::string reason_for(const Doubt& doubt) {
     case Kind::like_removed:
       return fmt::format("it has the name or the look of {}, which you removed", doubt.other->image.text());
     case Kind::like_deleted:
+    case Kind::deleted_with_original:
       return fmt::format("it has the look of {}, whose file is gone, and lacks its texts", doubt.other->image.text());
+    case Kind::page_after_undo_file:
+      return "it has a page that is not listed, and an undo file lists nothing anew";
     case Kind::two_sets_of_texts:
       return "the picture has several sets of texts";
     case Kind::shared_page:

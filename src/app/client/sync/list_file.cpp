@@ -202,6 +202,9 @@ class FileListing {
       note_removal(page, entries);
       return;
     }
+    if (!own.live && file_.is_borrowed) {
+      throw Doubt{.kind = Kind::page_after_undo_file};
+    }
     require_no_placeholder(page);
     const bool is_settled = own.live && is_ours(own);
     const Entries deleted = own.live || !sources.empty() ? Entries() : deleted_listings_of(page, entries);
@@ -209,6 +212,7 @@ class FileListing {
     follow_first_page(page, entries, joined(sources, deleted), listing);
     if (!own.live) {
       require_same_document(listing, sources);
+      require_texts_of_original(page, entries, deleted, listing.texts);
     }
     if (!is_settled) {
       begin_moves(sources, listing);
@@ -386,6 +390,15 @@ class FileListing {
     return std::ranges::any_of(left_out(file_), [&](size_t text) { return !last_texts(entry)[text].empty(); });
   }
 
+  // Those whose pictures no file or listing has, and on whose texts there is no later word.
+  Entries deleted_lookalikes(const Page& page, const Entries& entries) {
+    return those(now_.lookalikes(file_, page), [&](const Entry& entry) {
+      return awaits_return(entry) && !is_held(entry) && !any(now_.holdings.of(entry.key.image), &Entry::is_live) &&
+             !is_outdated(entry, joined(entries, now_.holdings.of(entry.key.image))) &&
+             !is_outdated(entry, like(page, joined(now_.holdings.named(entry.key.name), now_.holdings.named(name_))));
+    });
+  }
+
   // What --delete has ended of the page and its earlier scans, whose texts it gets. A look alone only raises a doubt.
   Entries deleted_listings_of(const Page& page, const Entries& entries) {
     Entries same = those(entries, [&](const Entry& entry) {
@@ -399,11 +412,7 @@ class FileListing {
     if (is_listed || !like(page, earlier_).empty()) {
       return same;
     }
-    const Entries alike = those(now_.lookalikes(file_, page), [&](const Entry& entry) {
-      return awaits_return(entry) && !is_held(entry) && !any(now_.holdings.of(entry.key.image), &Entry::is_live) &&
-             !is_outdated(entry, joined(entries, now_.holdings.of(entry.key.image))) &&
-             !is_outdated(entry, like(page, joined(now_.holdings.named(entry.key.name), now_.holdings.named(name_))));
-    });
+    const Entries alike = deleted_lookalikes(page, entries);
     const Entries scans = those(alike, [&](const Entry& scan) {
       return (scan.key.name == name_ && (may_be_earlier_image(scan, file_) ||
                                          std::ranges::count(scan.note->claims, file_.place, &Claim::place) > 0)) ||
@@ -439,6 +448,28 @@ class FileListing {
       }
     }
     throw Doubt{.kind = Kind::like_deleted, .other = (later.empty() ? owed : later).front()->key, .choices = choices};
+  }
+
+  // --delete spares a listing whose renamed rescan lacks its texts, but ends both if the rescan is missing too.
+  // `deleted` are the listings from which the page returns with these `texts`.
+  void require_texts_of_original(const Page& page, const Entries& entries, const Entries& deleted, const Texts& texts) {
+    if (deleted.empty() || now_.run.force || any(entries, &Entry::is_live)) {
+      return;
+    }
+    for (const Entry* original : deleted_lookalikes(page, entries)) {
+      const auto came_later_and_went_with_it = [&](const Entry& own) {
+        return page.is(own.key.image) && own.note->gone_since != 0 &&
+               own.note->gone_since == original->note->gone_since &&
+               first_noted(own.key.image) > first_noted(original->key.image);
+      };
+      Texts inherited = texts;
+      for (const size_t text : left_out(file_)) {
+        inherited[text] = texts[text].empty() ? last_texts(*original)[text] : texts[text];
+      }
+      if (inherited != texts && any(deleted, came_later_and_went_with_it)) {
+        throw Doubt{.kind = Kind::deleted_with_original, .other = original->key, .choices = {inherited, texts}};
+      }
+    }
   }
 
   Listing listing_for(const Page& page, const Entries& entries, const Entries& sources, const Entries& deleted) {

@@ -129,6 +129,8 @@ struct Doubt {
     removed_elsewhere,
     like_removed,
     like_deleted,
+    deleted_with_original,
+    page_after_undo_file,
     two_sets_of_texts,
     shared_page,
     name_column,
