@@ -31,3 +31,14 @@ It costs one more request for each suspect link, which is conditional if the ser
 
 **A third regression,** found by a tester of that fix, a model. The guard was needed after all, since `--force` overrules an unknown URL and not a bad row. A cut row now counts as bad, and the test of a name that was cut off also runs with `--force`.
 A link that yields a blank picture counts as yielding one.
+
+**Three more gaps,** found by a later tester of the clients, a model. 0.5.0 has them too. Each cleared the texts after the cut, in rows of files and of URLs.
+
+| the cut | why it passed | now |
+| --- | --- | --- |
+| Under `id,file,title,url,rights`, a break in the title puts the link under `file` | A link was suspect only if `file` came first | It is wherever `file` stands |
+| A cell has three links on three lines | Just two lines had to add up to a row | Up to 32 lines without a separator may lie between them |
+| A break follows the file's name | The second line is full and names no file, like an object without a picture | It fails with a row of one cell before it |
+
+We did not suspect every short link after a short row. That would refuse sound tables that mix files and URLs, and let each dead URL fail its neighbour.
+By reading, a row with breaks in two cells, each just before a link, can still pass. All six cases of `test_a_cut_row_changes_no_listing` failed before, and `test_short_rows_of_pictures_without_endings_are_no_cut` is the control.

@@ -157,6 +157,47 @@ def test_a_row_that_is_cut_just_before_a_link_is_not_used(peer, client, site, is
         assert sorted((one.title, one.rights) for one in client.listings()) == [("Harbour", "InC"), ("Mill", "CC0")]
 
 
+@pytest.mark.parametrize("is_remote", [False, True])
+@pytest.mark.parametrize(
+    ("headings", "cut"),
+    [
+        ("id,file,title,url,rights", {"title": "Harbour\nat night"}),
+        ("file,title,url,rights", {"url": "SITE/a\nSITE/b\nSITE/c"}),
+        ("file,title,url,rights", {"file": "START1.tif\n"}),
+    ],
+    ids=["link under file", "three links", "after the name"],
+)
+def test_a_cut_row_changes_no_listing(peer, client, site, headings, cut, is_remote):
+    start, paths = (f"{site.url}/", []) if is_remote else ("", ["www"])
+
+    def sync(changes):
+        first = {"id": "7", "file": "START1.tif", "title": "Harbour", "url": "SITE/a", "rights": "InC"}
+        rows = (first | changes, first | {"file": "START2.tif"})
+        table = "".join(",".join(row[heading] for heading in headings.split(",")) + "\n" for row in rows)
+        Path("m.csv").write_text(f"{headings}\n" + table.replace("START", start).replace("SITE", site.url))
+        return peer.run("publish", *paths, "--manifest", "m.csv", check=not changes)
+
+    sync({})
+    before = set(client.listings())
+    done = sync(cut)
+    assert set(client.listings()) == before
+    assert done.returncode == 1 and "lines 2 and 3 may be one row" in done.stderr
+
+
+@pytest.mark.parametrize(
+    "table",
+    [
+        "file,title,rights\nSITE/1,Harbour\nSITE/2\nSITE/3,Mill\nSITE/4,Weir,CC0\n",
+        "id,file,title,url,rights\n1,SITE/1,Harbour\n2,SITE/2,Mill\n3,SITE/3,Weir\n4,SITE/4,Lock,,CC0\n",
+    ],
+)
+def test_short_rows_of_pictures_without_endings_are_no_cut(peer, client, site, table):
+    for number in range(1, 5):
+        Path(f"www/{number}.tif").rename(f"www/{number}")
+    Path("m.csv").write_text(table.replace("SITE", site.url))
+    assert peer.ask("publish", "--manifest", "m.csv")["counts"] == {"published": 4}
+
+
 def test_short_rows_of_signed_pictures_from_two_sites_are_no_cut(peer, client, site):
     other = site.url.replace("127.0.0.1", "localhost")
     Path("m.csv").write_text(f"file,title,rights\n{site.url}/1.tif?sig=1,Harbour\n{other}/2.tif?sig=2,Mill\n")

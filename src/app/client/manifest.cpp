@@ -178,7 +178,8 @@ std::vector<size_t> lines_it_may_belong_to(std::span<const CsvRow> table, size_t
   std::vector<size_t> lines;
   if (const CsvRow& before = table[index - 1]; !is_header(before)) {
     const bool is_short = before.cells.size() < width;
-    if (is_padded ? is_short && !cells.front().empty() : is_short || file_position + 1 < width) {
+    const bool may_go_on = !cells.front().empty() || before.cells.size() == 1;
+    if (is_padded ? is_short && may_go_on : is_short || file_position + 1 < width) {
       lines.push_back(before.line);
     }
   }
@@ -188,15 +189,28 @@ std::vector<size_t> lines_it_may_belong_to(std::span<const CsvRow> table, size_t
   return lines;
 }
 
-// Whether the line just completes the row before it, in a table whose rows are not simply all short and alike.
-bool seems_to_complete_a_row(std::span<const CsvRow> table, size_t index, bool has_full_rows) {
-  const auto site_of = [](const CsvRow& row) {
-    return row.cells.front().substr(0, row.cells.front().find('/', std::string_view("https://").size()));
+// Whether the line just completes the row before it, in a table whose rows are not simply all short and alike. One
+// without a separator may be the middle of a cell, and a later line then completes the row.
+bool seems_to_complete_a_row(std::span<const CsvRow> table, size_t index, size_t file_position, bool has_full_rows) {
+  // Bounds the work in a table of bare URLs.
+  constexpr size_t kMostMiddleLines = 32;
+  const auto file_in = [&](size_t row) {
+    return file_position < table[row].cells.size() ? table[row].cells[file_position] : "";
+  };
+  const auto site_in = [&](size_t row) {
+    return file_in(row).substr(0, file_in(row).find('/', std::string_view("https://").size()));
   };
   const size_t width = table.front().cells.size();
-  return table[index].cells.size() < width && table[index - 1].cells.size() + table[index].cells.size() == width + 1 &&
-         (has_full_rows || ends_as_a_picture(table[index - 1].cells.front()) ||
-          site_of(table[index - 1]) != site_of(table[index]));
+  const auto completes = [&](size_t row) {
+    return table[row].cells.size() < width && table[index - 1].cells.size() + table[row].cells.size() == width + 1;
+  };
+  size_t last = index;
+  while (!completes(last) && table[last].cells.size() == 1 && last < index + kMostMiddleLines &&
+         last + 1 < table.size() && !ends_as_a_picture(file_in(last + 1))) {
+    ++last;
+  }
+  return completes(last) &&
+         (has_full_rows || ends_as_a_picture(file_in(index - 1)) || site_in(index - 1) != site_in(index));
 }
 
 // How a manifest may spell a path. The parts that are not UTF-8 may be escaped as in a listing's name, or else come
@@ -290,8 +304,8 @@ Manifest parse_manifest(std::string_view utf8) {
            cell(Column::file).value_or(""),
            {cell(Column::name).value_or(""), cell(Column::title), cell(Column::url), cell(Column::rights)},
            lines,
-           !lines.empty() && positions.at(Column::file) == 0 &&
-               seems_to_complete_a_row(table.rows, index, has_full_rows)});
+           std::ranges::count(lines, table.rows[index - 1].line) > 0 &&
+               seems_to_complete_a_row(table.rows, index, positions.at(Column::file), has_full_rows)});
     }
   }
   require_no_surplus_cells(table.rows);
