@@ -17,3 +17,6 @@ A choice now yields its first option that is no other medium, and a body with an
 
 A third tester, a model, found that this took texts in SVG or DjVu for pictures, so every sync of such a collection failed. Only a format that we read now overrules the type.
 The same tester lost a picture behind a clip of a video. A choice now tries its options in turn until one yields a picture or a problem. The test has a case of each.
+
+A fourth tester, a model, found that `dctypes:MovingImage` passed for a picture, since it ends in "image", and that a choice stopped at `rdf:nil` or at an image in SVG. Every sync then failed, and the advised `--force` could remove the choice's real picture. 0.5.0 has these too.
+That type is now a video, `rdf:nil` is no option, and an SVG is tried last. We did not put off every format that we do not know, since a listed picture that is sent as `application/octet-stream` would then give way to the next option, and be deleted. The same test has the cases.

@@ -72,6 +72,11 @@ def test_a_picture_is_not_lost_by_the_way_in_which_it_is_typed(sync, client, thr
         ({"@type": "oa:Choice", "default": image(2, type="dctypes:Sound"), "item": image(1)}, 0),
         ({"type": "Choice", "items": [image(2, type="Text", format="image/svg+xml"), image(1)]}, 0),
         ({"type": "Choice", "items": [{"type": "SpecificResource", "source": image(2, type="Video")}, image(1)]}, 0),
+        ({"@type": "oa:Choice", "default": image(2, type="dctypes:MovingImage"), "item": image(1)}, 0),
+        ({"type": "Composite", "items": [image(2, type="dctypes:MovingImage"), image(1)]}, 0),
+        ({"@type": "oa:Choice", "default": "rdf:nil", "item": image(1)}, 0),
+        ({"type": "Choice", "items": [image(2, format="image/svg+xml"), image(1)]}, 0),
+        ({"@type": "oa:Choice", "default": "rdf:nil"}, 1),
         (image(1, type="schema:Photograph"), 1),
         ({"type": "List"}, 1),
     ):

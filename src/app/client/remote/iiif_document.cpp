@@ -60,12 +60,29 @@ bool has_readable_format(const Json& body) {
 }
 
 bool is_picture(const Json& body) {
-  return type_of(body).empty() || has_type(body, {"image"}) || (is_url(link_in(body)) && has_readable_format(body));
+  return type_of(body).empty() || (has_type(body, {"image"}) && !has_type(body, {"movingimage"})) ||
+         (is_url(link_in(body)) && has_readable_format(body));
 }
 
 bool is_other_medium(const Json& body) {
-  return !is_picture(body) && has_type(body, {"sound", "audio", "video", "text", "textualbody", "document", "dataset",
-                                              "model", "physicalobject"});
+  return !is_picture(body) && has_type(body, {"sound", "audio", "video", "movingimage", "text", "textualbody",
+                                              "document", "dataset", "model", "physicalobject"});
+}
+
+// In the order in which to try them. Version 2 may offer to show nothing, and no extractor reads a drawing in SVG.
+std::vector<const Json*> options_of(const Json& choice) {
+  std::vector<const Json*> options;
+  for (const char* name : {"default", "items", "item"}) {
+    for (const Json& option : each(field(choice, {name}))) {
+      if (link_in(option) != "rdf:nil") {
+        options.push_back(&option);
+      }
+    }
+  }
+  std::ranges::stable_partition(options, [](const Json* option) {
+    return !lower_case(string_of(field(*option, {"format"}))).starts_with("image/svg");
+  });
+  return options;
 }
 
 bool lists_members(const Json& collection) {
@@ -239,17 +256,14 @@ class Reader {
   void add_first_picture_of(const Json& choice, const LabelChange& label, const Json& selector) {
     const auto count_outcomes = [this] { return document_.rows.size() + document_.problems.size(); };
     const size_t before = count_outcomes();
-    bool has_options = false;
-    for (const char* name : {"default", "items", "item"}) {
-      for (const Json& option : each(field(choice, {name}))) {
-        has_options = true;
-        add_body(option, label, selector);
-        if (count_outcomes() > before) {
-          return;
-        }
+    const std::vector<const Json*> options = options_of(choice);
+    for (const Json* option : options) {
+      add_body(*option, label, selector);
+      if (count_outcomes() > before) {
+        return;
       }
     }
-    if (!has_options) {
+    if (options.empty()) {
       report(label, kNoPicture);
     }
   }
