@@ -35,3 +35,17 @@ That needs a sign that they were signed anew, a picture that has changed its nam
 **A second tester,** a model, turned that guard off with one unsigned URL in the manifest, and `--delete` ended three real listings. The guard now passes over URLs that have kept their names, if more pictures have moved than stayed.
 Passing over them always would have refused deletions in every plain manifest with a blank page and one renamed URL. So a manifest in which most URLs are unsigned is still unguarded.
 `test_a_placeholder_at_signed_urls_is_noticed_beside_unsigned_ones` failed before with one of them, and is expected to fail with eight.
+
+**A third tester,** a model, lost three listings in each of four more shapes. 0.5.0 has no guard at all.
+
+| shape | why the guard missed it | now |
+| --- | --- | --- |
+| A signature in the path, and a lasting query | A URL with a query and a path of its own was left out | A second count includes those, unless a listing waits at their path |
+| The sound URLs are signed in the query | For the same reason, no picture seemed to have moved | The same |
+| Five unsigned URLs beside eight signed ones | Each placeholder took a vote from the moved pictures | Missing pictures vote with the moved ones, if any has moved |
+| Documents of two pages | Only single pages counted as moved | Any page counts |
+
+The first count stays, since URLs with lasting queries could outvote the signed ones in the second. Our first attempt included URLs for which a listing waits, and an older test showed that this held up sound deletions.
+It costs a `--force` where twins arrive among URLs with signed queries just as a row is dropped.
+**Still open,** by reading and without a test: a *blank* at a URL with both a signed path and a query. Suspecting it would hold up every deletion beside a blank scan with a signed query, which `test_twins_and_a_blank_hold_up_no_deletion_among_urls_with_signed_queries` forbids.
+Both cases of `test_a_placeholder_is_noticed_whatever_the_other_signed_urls_are` failed before, as did a new case in each of the two tests above.

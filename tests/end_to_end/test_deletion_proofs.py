@@ -295,6 +295,7 @@ def sync_at(peer, site, pattern, signature, numbers):
     [
         ("/work{work}?file={number}.tif&signature={signature}", ()),
         ("/{signature}/{number}.tif", ()),
+        ("/{signature}/{number}.tif?width=1000", ()),
         pytest.param(
             "/get?file={number}.tif&signature={signature}", (1, 3), marks=open_bug("placeholder-at-a-signed-url")
         ),
@@ -310,7 +311,7 @@ def test_a_placeholder_is_noticed_across_the_paths_of_signed_urls(peer, client, 
         assert before <= listed
 
 
-@pytest.mark.parametrize("unsigned", [1, pytest.param(8, marks=open_bug("placeholder-at-a-signed-url"))])
+@pytest.mark.parametrize("unsigned", [1, 6, pytest.param(8, marks=open_bug("placeholder-at-a-signed-url"))])
 def test_a_placeholder_at_signed_urls_is_noticed_beside_unsigned_ones(peer, client, scan, site, unsigned):
     posters = [f"{site.url}/{Path(scan(f'www/poster{n}.tif', 20 + n)).name}" for n in range(unsigned)]
     listed = set()
@@ -323,6 +324,28 @@ def test_a_placeholder_at_signed_urls_is_noticed_beside_unsigned_ones(peer, clie
         before, listed = listed, {listing.id for listing in client.listings()}
         require(night > 0 or len(listed) == 7 + unsigned, "the first sync")
         assert before <= listed
+
+
+@pytest.mark.parametrize(("others", "pages"), [("{number}.tif?signature={night}", 1), ("{night}/{number}.tif", 2)])
+def test_a_placeholder_is_noticed_whatever_the_other_signed_urls_are(peer, client, scan, site, others, pages):
+    listed = set()
+    for night in (0, 1):
+        urls = []
+        for number in range(1, 8):
+            url = ("{night}/{number}.tif" if number < 3 else others).format(number=number, night=night)
+            scan("www/" + url.partition("?")[0], *([9] if night and number < 3 else [number, number + 10][:pages]))
+            urls.append(f"{site.url}/{url}")
+        done = peer.run("publish", "--delete", *write_manifest(*urls), check=night == 0)
+        before, listed = listed, {listing.id for listing in client.listings()}
+    assert before <= listed and "may serve a placeholder" in done.stderr
+
+
+def test_twins_and_a_blank_hold_up_no_deletion_among_urls_with_signed_queries(peer, client, scan, site):
+    scan("www/5.tif", 4)
+    subprocess.run(["vips", "black", "www/6.tif", "300", "300"], check=True)
+    for night in (1, 2):
+        sync_at(peer, site, "/{number}.tif?signature={signature}", night, range(night, 7))
+        assert len(names(client)) == 6 - night
 
 
 def test_twins_hold_up_no_deletion_of_the_oldest_urls(peer, client, scan, site):

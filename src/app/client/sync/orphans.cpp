@@ -442,24 +442,56 @@ class Orphans {
     return suspect;
   }
 
-  // The same among those with new names, if more pictures of that run have moved to such URLs than have stayed. A few
-  // renamed ones in a manifest of plain URLs are no sign of signatures.
+  size_t count_missing_urls(uint64_t run) const {
+    std::set<NameTag> names;
+    for (const Orphan& orphan : orphans_) {
+      if (orphan.entry->note->since == run && selection_.whole_folders().at(orphan.collection).is_of_urls) {
+        names.insert(orphan.entry->key.name);
+      }
+    }
+    return names.size();
+  }
+
+  // The same among those with new names, if some pictures of that run have moved to such URLs, and more have moved or
+  // gone than have stayed. A few renamed ones in a manifest of plain URLs are no sign of signatures.
   const File* placeholder_among_renamed(std::vector<const File*> urls, uint64_t run) const {
     const size_t stayed = std::erase_if(urls, [&](const File* url) { return has_kept_its_name(*url, run); });
     const size_t moved = std::ranges::count_if(urls, [&](const File* url) {
-      return url->pages.size() == 1 && any(holdings_.of(url->pages.front().id), [&](const Entry& entry) {
-               return entry.key.name != tag_of(url->name) && !entry.live && entry.note && entry.note->since == run;
-             });
+      return std::ranges::any_of(url->pages, [&](const Page& page) {
+        return any(holdings_.of(page.id), [&](const Entry& entry) {
+          return entry.key.name != tag_of(url->name) && !entry.live && entry.note && entry.note->since == run;
+        });
+      });
     });
-    return moved > stayed ? placeholder_among(urls, run) : nullptr;
+    return moved > 0 && moved + count_missing_urls(run) > stayed ? placeholder_among(urls, run) : nullptr;
+  }
+
+  // Where a listing waits for its URL, which has been signed anew.
+  std::set<std::string_view> awaited_paths() {
+    std::set<std::string_view> paths;
+    for (const auto& [collection, entries] : kept_) {
+      for (const Entry* entry : entries) {
+        if (!selection_.has_file_named(entry->live->name) && awaits_url(*entry)) {
+          paths.insert(without_hidden_query(entry->live->name));
+        }
+      }
+    }
+    return paths;
   }
 
   // Where URLs share a path, or have the signature in it, nothing tells which of them has a listing's row now.
   void require_no_placeholder() {
     std::vector<const File*> unmatched;
-    for (const auto& [path, urls] : urls_named_) {
-      if (urls.size() != 1 || urls.front()->name == path) {
+    // One with a query and a path of its own may have a signature in that path too. It is no suspect for being blank,
+    // or else a blank scan would hold up every deletion among URLs that are signed in the query.
+    std::vector<const File*> with_queries_too;
+    for (const std::set<std::string_view> awaited = awaited_paths(); const auto& [path, urls] : urls_named_) {
+      const bool is_unmatched = urls.size() != 1 || urls.front()->name == path;
+      if (is_unmatched) {
         std::ranges::copy(urls, std::back_inserter(unmatched));
+      }
+      if (is_unmatched || (!urls.front()->is_blank && !awaited.contains(path))) {
+        std::ranges::copy(urls, std::back_inserter(with_queries_too));
       }
     }
     std::set<std::pair<std::string_view, uint64_t>> paths;
@@ -476,6 +508,7 @@ class Orphans {
       }
       if (url == nullptr && runs.insert(run).second) {
         url = placeholder_among_renamed(unmatched, run);
+        url = url != nullptr ? url : placeholder_among_renamed(with_queries_too, run);
       }
       if (url != nullptr) {
         refuse(fmt::format("{} may serve a placeholder for a missing picture. If it does not, add --force", url->name));
