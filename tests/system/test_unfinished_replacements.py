@@ -17,43 +17,45 @@ from .timing import each, together, until
 # A replacement fails, and its user backs out by removing the new image. The old one must then stay.
 
 
-def are_refused_for_room(peer, numbers):
+def are_refused_for_room(holders, numbers):
     """Whether these large images all are. A peer that waits for a core also says `busy`."""
-    answers = each(lambda n: peer.publish(descriptors(n, 300), deadline_ms=2000), numbers)
+    answers = each(lambda n: holders[0].publish(descriptors(n, 300), deadline_ms=2000), numbers)
     are_unsaved = all(answer.status == 503 and "disks are full" in answer.body["message"] for answer in answers)
-    return are_unsaved and peer.status()["stored"]["room_bytes"] == 0
+    # Which holders fill is chance. The others keep their room, since a write needs three.
+    return are_unsaved and sum(holder.status()["stored"]["room_bytes"] > 0 for holder in holders) < 3
 
 
-def fill(peer, keeps_on_until=0):
+def fill(holders, keeps_on_until=0):
     numbers, refused, end = count(1000), 0, time.monotonic() + 120
     while refused < 2:
         require(time.monotonic() < end, "the stores do not fill")
-        refused = refused + 1 if are_refused_for_room(peer, [next(numbers) for _ in range(2)]) else 0
+        refused = refused + 1 if are_refused_for_room(holders, [next(numbers) for _ in range(2)]) else 0
     while time.monotonic() < keeps_on_until:
-        peer.publish(descriptors(next(numbers), 300), deadline_ms=2000)
+        holders[0].publish(descriptors(next(numbers), 300), deadline_ms=2000)
     return range(1000, next(numbers))
 
 
-def busy_at_full_stores(site, peer):
+def busy_at_full_stores(site, holders):
     """The record of so small an image passes at a full store, and its postings do not."""
-    ballast, rows = fill(peer), descriptors(2, 12)
+    peer, ballast, rows = holders[0], fill(holders), descriptors(2, 12)
     status = peer.publish(rows, name="n", replace=True, deadline_ms=2000).status
     assert status in (200, 503)
     if status == 200:
         assert sure(lambda: peer.get(id_of(rows), "/audit"))["min_copies"] >= 3
-    aim(status == 503, "busy")
+    assert peer.catalogue(name="n")
+    aim(status == 503 and peer.has(id_of(rows)), "only its record is stored")
     return id_of(rows), ballast, time.monotonic()
 
 
-def coordinator_dies_and_stores_fill(site, peer):
+def coordinator_dies_and_stores_fill(site, holders):
+    peer = holders[0]
     far, rows = site.distant_client(peer, 300), descriptors(2, 300)
     with ThreadPoolExecutor(1) as pool:
         pool.submit(far.publish, rows, name="n", replace=True)
         require(until(lambda: peer.has(id_of(rows)), 10, pause=0.01), "the record")
         far.kill()
     failed_at = time.monotonic()
-    # Full stores can find room again, which the holder would use.
-    return id_of(rows), fill(peer, keeps_on_until=failed_at + 28), failed_at
+    return id_of(rows), fill(holders, keeps_on_until=failed_at + 28), failed_at
 
 
 @needs_prompt_cores
@@ -61,16 +63,17 @@ def coordinator_dies_and_stores_fill(site, peer):
 @pytest.mark.parametrize("fail", [busy_at_full_stores, coordinator_dies_and_stores_fill])
 @until_it_hits
 def test_the_old_image_stays_though_a_holder_had_begun_to_finish(site, fail):
-    peer, *_ = site.found(4, "--max-disk", "4MB", "--freeze-vocabulary")
+    peer, *_ = holders = site.found(4, "--max-disk", "4MB", "--freeze-vocabulary")
     old = peer.save(descriptors(1), name="n", title="kept")
-    new, ballast, failed_at = fail(site, peer)
+    new, ballast, failed_at = fail(site, holders)
     time.sleep(max(0, failed_at + 30 - time.monotonic()))
     require(peer.has(new), "the new image is listed")
-    if fail is coordinator_dies_and_stores_fill and not peer.has(old):
+    # Full stores can find room again. A holder then rightly finishes the replacement.
+    if not peer.has(old):
         assert sure(lambda: peer.get(new, "/audit"))["min_copies"] >= 3
         assert until(lambda: [(one["id"], one["title"]) for one in peer.catalogue(name="n")] == [(new, "kept")], 30)
         aim(False, "the stores fill before the replacement is finished")
-    require(peer.has(old) and sure(lambda: peer.remove(new))["removed"] == 1, "both were listed")
+    assert sure(lambda: peer.remove(new))["removed"] == 1
     time.sleep(15)
     assert [one["id"] for one in peer.catalogue(name="n")] == [old] and peer.has(old)
     # Room is made by removing other images.
@@ -96,10 +99,10 @@ def half_replace_one(peer, olds):
 
 @needs_prompt_cores
 def test_full_stores_take_removals_whatever_their_texts_and_names(site):
-    peer, *others = site.found(3, "--max-disk", "4MB", "--freeze-vocabulary")
+    peer, *others = holders = site.found(3, "--max-disk", "4MB", "--freeze-vocabulary")
     [placeholder] = set(each(lambda n: peer.save(descriptors(3, 5), name=f"n{n}"), range(200)))
     olds = {f"old{n}": peer.save(descriptors(10 + n), name=f"old{n}", title="t" * 2000) for n in range(20)}
-    fill(peer)
+    fill(holders)
     name, new = half_replace_one(peer, olds)
     assert [peer.remove(image).body.get("removed") for image in (new, placeholder)] == [1, 200]
     assert [one["id"] for one in others[0].catalogue(name=name)] == [olds[name]]
