@@ -14,7 +14,7 @@ Both C++ failures, eight of the 12 and one of the 7 were [faults of sanitized bu
 
 The other ten were runs under load, and we put them down to starvation. Nine were of the promise check, where the commonest refusal was that the network was overloaded.
 They missed expectations of progress, such as 20 publishes in a row, or never reached their later faults. They broke no other promise. In the tenth, a rolling upgrade, 3,590 of 3,789 searches were complete where 99.9% must be.
-We had no quiet cores on which to confirm that, so those tests have no verdict under a sanitizer.
+Under the address sanitizer they later passed on quiet cores, but for `test_merge_run`, which was not repeated. Under the thread sanitizer they have no verdict.
 
 ## Seeds and models
 
@@ -47,3 +47,18 @@ In four of them a second rule covered the first in the only test that it had. On
 
 **What made it fit.** All the tests take about half an hour of CPU for one mutation. A script of our own ran eight copies, and ordered the tests by the words that they share with the rule,
 by which suites had noticed other mutations of the same file, and by their speed. Within 150 s of tests, that settled over nine in ten. The 22 mutations of headers took up to 16 minutes each, mostly to build.
+
+## Again, on the peers of bd523595
+
+| check | result |
+| --- | --- |
+| a tester's record of 49,591 requests, on 4, 9 and 104 peers | Only known issues showed |
+| the 148 scripts of the bugs of 0.5.0 | 133 passed, and so did 147 controls. One needs a virtual machine and did not run. The 14 others show known issues: 13 of lasting `busy`, and tombstones that stay |
+| 5,000 seeds, 1,593 from 3000001 and 3,407 from 4000001 | No loss or wrong answer. In 4000031, 4001703 and 4001981 a slow peer held up a publish |
+| 52 wide seeds from 3100001, and 80 uneven ones from 3200001 | passed |
+| 271 mutations, with all those in files that had changed | all noticed |
+| address sanitizer: 663 C++ tests, and 942 on real processes | No report. Three failed: two were starved, and one saw sources that had changed since the build |
+| thread sanitizer: the same 942 | No report. Two failed, one for each of those reasons |
+| the upgrade from 0.5.0 with data, and a search with the installed package | passed |
+
+These shared their cores with other work. Seeds, most of `tests/system`, and the DHT's unit tests under the thread sanitizer did not run with a sanitizer.

@@ -37,6 +37,16 @@ Each core ran 150 peers, without region labels. Each block is one run, with spel
 750 peers on eight cores are as crowded as 3,000 on 32. In two spells at their share, 0.5.0 completed every request, with a search p99 of 38 and 26 ms.
 ffe5ac53 completed 99.8 and 99.6% of searches, with a p99 of 289 and 230 ms, and saved **87 and 90%** of publishes.
 
+Then 3,000 peers ran on 32 quiet cores, which the generator shared. Each version had one run of two spells.
+
+| | 0.5.0 | 32ec7dba |
+| --- | --- | --- |
+| publishes saved | 100%, 100% | 71.7%, 53.1% |
+| searches complete | 100%, 100% | 99.4%, 99.2% |
+| search p99, ms | 63, 22 | 280, 1,131 |
+
+So the smaller run had flattered the loss. Both fail the check, 0.5.0 by one spell's p99 alone. No run had confirming turned off, so its part is inferred from the datagrams.
+
 ## What is left
 
 No fix was tried. The collapse of 4,800 peers did not show among 1,200, and it is not traced. Repeat it with cores for the generator.
