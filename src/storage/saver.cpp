@@ -12,6 +12,18 @@ constexpr uint64_t kUnflushedBeforeWaiting = 2;
 constexpr uint64_t kUnflushedBeforeRefusing = 3;
 // Without its manifest the whole store would be lost, so every log starts with it twice.
 constexpr int kHeadCopies = 2;
+// A disk loses whole pages, so one lies between the two copies of a new manifest. A tiny log can spare only a part.
+constexpr uint64_t kPageBytes = 4096;
+constexpr uint64_t kGapsInALog = 64;
+
+// The payload of a `note` frame that changes nothing, since it erases the note without a name.
+std::string filler_of(uint64_t bytes) {
+  std::string payload;
+  while (payload.size() < bytes) {
+    append_note(payload, {}, {});
+  }
+  return payload;
+}
 
 }  // namespace
 
@@ -177,6 +189,9 @@ Task<bool> Saver::save_manifest() {
   if (number > logged_manifest_number_) {
     logged_manifest_number_ = number;
     logged_manifest_ = std::move(manifest);
+    // No earlier one can stand in for it, once the files that it supersedes are removed.
+    log_.append({FrameKind::manifest, logged_manifest_});
+    log_.append({FrameKind::note, filler_of(std::min(kPageBytes, options_.log_file_bytes / kGapsInALog))});
     log_.append({FrameKind::manifest, logged_manifest_});
   }
   if (!co_await log_.sync()) {

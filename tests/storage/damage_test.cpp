@@ -157,6 +157,35 @@ TEST(StoreDamage, DamageInTheMiddleOfTheLogIsReportedAndSparesLaterWrites) {
   }
 }
 
+// The manifests before the last lack its new files, and name files that have been removed.
+TEST(StoreDamage, NoBadPageOfTheLogCostsWhatIsInOtherFiles) {
+  constexpr size_t kPage = 4096;
+  for (const bool stops_cleanly : {false, true}) {
+    StoreRig rig(1, {.min_free_bytes = 0, .log_file_bytes = 64 * kPage});
+    fill(rig);
+    if (stops_cleanly) {
+      rig.save(batch_of(kWord, "last", 1, "last"));
+      rig.world.run(rig.store->close(kRun));
+    } else {
+      rig.save_images(kWord, 400, 8);
+      rig.world.run_for(10min);
+    }
+    rig.crash();
+    const Snapshot intact = rig.host.disk().snapshot();
+    const std::string log = rig.files(".log").at(0);
+    // A manifest can lie anywhere in a page.
+    for (size_t at = 0; at < intact.at(log)->find_last_not_of('\0'); at += 61) {
+      rig.host.disk().restore(intact);
+      edit_file(rig, log, [&](std::string& bytes) {
+        std::ranges::fill(std::span(bytes).subspan(at, std::min(kPage, bytes.size() - at)), '\xff');
+      });
+      rig.open();
+      ASSERT_TRUE(rig.contents() == rig.model) << "from byte " << at << ", clean stop " << stops_cleanly;
+      rig.crash();
+    }
+  }
+}
+
 TEST(StoreDamage, AFrameInTheWrongPlaceIsNotTakenForOne) {
   StoreRig rig;
   rig.store->put_note("vote", "old");
