@@ -41,7 +41,7 @@ struct PublishJob {
   PartStamps least_part_stamps{};
   bool ranges_tried = false;
   dht::Version first_intent = dht::Version::none;
-  // Of its latest try that was saved, and of the latest whose epoch ended before it was.
+  // Of its latest try that was saved, and of the first since then whose epoch ended before it was.
   dht::Version saved_at = dht::Version::none;
   dht::Version cut_short_at = dht::Version::none;
   Stamp cut_short_stamp = Stamp::none;

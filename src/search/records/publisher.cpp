@@ -353,7 +353,7 @@ Task<Outcome<dht::Version>> Publisher::save_record(PublishJob* job) {
     if (result.status == Status::busy) {
       co_return not_saved("the image's record");
     }
-    if (result.status == Status::epoch_over) {
+    if (result.status == Status::epoch_over && job->cut_short_at <= job->saved_at) {
       job->cut_short_at = *version;
       job->cut_short_stamp = job->stamp;
     }

@@ -213,6 +213,23 @@ TEST_F(StaleHolder, DiesWithAWriteThatIsThenNotMadeAgainAfterARemoval) {
   EXPECT_FALSE(network.read(id).live());
 }
 
+TEST_F(StaleHolder, NorIfTheNextTrysEpochEndsToo) {
+  dht::Batch intents;
+  layout::add_intent(intents, id, layout::Slot::of(network.node(kOurs).publisher().id(), "a"), dht::Version::none);
+  const dht::Entry intent = *intents.begin();
+  die_with_a_write([&](size_t peer) {
+    ASSERT_TRUE(network.remove(peer, id));
+    storage::DiskStore& catalogue = network.node(network.holders_of({.key = intent.key}).back()).store();
+    const dht::Version first_try = catalogue.version_of(intent.key, intent.name).value();
+    world.host(kOurs).clock().resume();
+    ASSERT_TRUE(world.run_until([&] { return catalogue.version_of(intent.key, intent.name) > first_try; }));
+    world.host(kOurs).clock().pause();
+    network.crash(peer);
+    world.run_for(8s);
+  });
+  EXPECT_FALSE(network.read(id).live());
+}
+
 TEST_F(StaleHolder, UndoesNoAcknowledgedReplacementWithAnEditThatOnlyItHas) {
   ASSERT_TRUE(network.publish(kOurs, image, {.name = "a"}));
   const dht::Version old = network.stored_at(first, id).listings.at(0).version;
