@@ -86,6 +86,14 @@ void remember_former_holders(Config& next, const Situation& situation, bool has_
   }
 }
 
+// A holder whose disk fails gives up its lease before it proposes to go, and that cannot pass if most disks fail.
+bool has_another_resigned_in_vain(const Replica& replica, const Survey& survey) {
+  return std::ranges::any_of(std::views::iota(size_t{0}, replica.config().count(Role::serving)), [&](size_t holder) {
+    const std::optional<wire::SurveyReply>& reply = survey.replies[holder];
+    return holder != replica.place() && reply && !reply->serves() && reply->unsynced_seconds() > 0;
+  });
+}
+
 }  // namespace
 
 Plan::Plan(const Situation& situation, const Survey& heard, const Wish& wish)
@@ -268,6 +276,11 @@ bool Plan::may_resign(const Situation& situation) const {
   const bool copies_suffice = draft_.serving_besides(place, true) >= kMinCopies;
   // While an unfit holder stays, the range takes removals at best. With two holders it would take nothing.
   if (situation.replica.unfit()) {
+    // If all did so in turn, nobody would answer reads.
+    if (me.role == Role::serving && !situation.replica.resigned() &&
+        has_another_resigned_in_vain(situation.replica, survey_)) {
+      return false;
+    }
     return copies_suffice || (me.role == Role::filling && draft_.holder_count() > kMinCopies);
   }
   const bool is_replaced = draft_.serving_besides(place, false) >= draft_.wanted_holders();

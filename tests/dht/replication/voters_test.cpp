@@ -245,5 +245,30 @@ TEST_P(LeaveAfterDeaths, CostsNoQuorum) {
   network.put_many(100);
 }
 
+TEST(Voters, ReadsGoOnIfAllDisksFillDuringWrites) {
+  TestNetwork network(5);
+  network.put_many(50);
+  const auto set_full = [&](bool are_full) {
+    for (TestPeer& peer : network.peers) {
+      peer.running->store.full = peer.running->store.fails_syncs = are_full;
+    }
+  };
+  for (TestPeer& peer : network.peers) {
+    peer.running->store.sync_time = [] { return 100ms; };
+    peer.running->store.fails_syncs = true;
+  }
+  for (uint64_t range = 0; range < 16; ++range) {
+    ASSERT_FALSE(network.put(network.peers[0], Key{range << 60}, "unsaved", 1ms));
+  }
+  set_full(true);
+  network.world.run_for(1min);
+  network.expect_nothing_lost();
+
+  set_full(false);
+  network.settle(2min);
+  network.put_many(20);
+  network.expect_nothing_lost();
+}
+
 }  // namespace
 }  // namespace mosaic::dht::testing
