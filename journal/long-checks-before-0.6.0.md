@@ -23,7 +23,7 @@ All 77 checks of the models passed. Of 4,125 seeds from 2000001, with 1.1 millio
 | seed | check | cause |
 | --- | --- | --- |
 | 2000329 | clean-up | new: [a rescued copy outstays its range's outage](bugs/rescued-copy-outstays-its-range.md) |
-| 2000626, 2002506 | progress | a slow peer delayed a publish. The first is [a thin line](bugs/thin-line-is-suspended-late.md), suspended after 16 s and only in some ranges. The second was not traced |
+| 2000626, 2002506 | progress | a slow peer delayed a publish. Both are [a thin line](bugs/thin-line-is-suspended-late.md#a-first-holder-behind-a-short-queue), suspended late and only in some ranges |
 | 2002892 | recovery | [full disks forgot a mark](bugs/full-disks-forget-a-mark.md): two of five were full, and a third came back old |
 
 ## Mutations

@@ -36,7 +36,8 @@ add_seeds(uneven_seed 20 --uneven)
 add_seeds(wide_seed 12 --wide)
 # An open bug: journal/bugs/thin-line-is-suspended-late.md. Any change to the peers can draw other faults for the seed.
 add_test(NAME seed_of_a_thin_line COMMAND ${simulate} --seed 1100093)
-set_tests_properties(seed_of_a_thin_line PROPERTIES
+add_test(NAME seed_of_a_first_holders_thin_line COMMAND ${simulate} --seed 4001703)
+set_tests_properties(seed_of_a_thin_line seed_of_a_first_holders_thin_line PROPERTIES
   SKIP_REGULAR_EXPRESSION "a slow peer keeps a publish from being acknowledged")
 # Likewise: journal/bugs/rescued-copy-outstays-its-range.md.
 add_test(NAME seed_of_a_rescued_copy COMMAND ${simulate} --seed 2000329)

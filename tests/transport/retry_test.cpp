@@ -1,5 +1,6 @@
 #include <deque>
 
+#include "tests/open_bug.h"
 #include "tests/transport/pair.h"
 #include "transport/channel.h"
 #include "transport/congestion_meter.h"
@@ -187,6 +188,19 @@ TEST_F(Signal, OneLargeMachineDoesNotMoveItAndAllMachinesDo) {
   EXPECT_FALSE(meter.is_congested());
   hear(3, [](uint32_t) { return std::pair(100ms, 20ms); });
   EXPECT_EQ(meter.congestion(), 100ms);
+}
+
+// A witness hears from the holders, but may itself have called only the peers of the slow machine.
+TEST_F(Signal, APeerDoesNotReportOneMachinesQueueAsItsOwn) {
+  meter.set_machines({{{.host = 0}, 0}, {{.host = 1}, 0}, {{.host = 2}, 2}, {{.host = 3}, 3}});
+  const auto report_after_calling = [&](uint32_t count) {
+    peers = count;
+    hear(5, [](uint32_t) { return std::pair(0ms, 20ms); });
+    hear(3, [](uint32_t peer) { return std::pair(0ms, peer < 2 ? 1500ms : 20ms); });
+    return meter.report();
+  };
+  ASSERT_EQ(report_after_calling(4), 0ms);
+  expect_open_bug("witness-reports-a-slow-machines-queue", report_after_calling(2) == 0ms);
 }
 
 TEST_F(Signal, AQueueOnTheWayShowsAndALongerPathIsExcusedInTheEnd) {

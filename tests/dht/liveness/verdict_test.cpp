@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "tests/dht/liveness/seven.h"
+#include "tests/open_bug.h"
 
 namespace mosaic::dht::testing {
 namespace {
@@ -26,6 +27,7 @@ struct Row {
   std::string_view passed_probes{};
   // They last spoke ten seconds ago.
   std::string_view silent{};
+  std::string_view without_vote{};
   // By an upload limit of 1,000.
   std::string_view held_back{};
   uint64_t own_upload_limit = 0;
@@ -150,7 +152,10 @@ std::vector<Neighbours> live_through(const Row& row) {
 }
 
 RangeVerdict verdict_of(const Neighbours& own, const Row& row, Time now = kNow) {
-  const Config config = range_of_seven(row.machines);
+  Config config = range_of_seven(row.machines);
+  for (const char name : row.without_vote) {
+    config.members[place_of(name)].votes = false;
+  }
   const Evidence evidence{.neighbours = own,
                           .self = config.members.front().peer,
                           .now = now,
@@ -177,6 +182,19 @@ TEST(Verdict, FollowsEachRule) {
     EXPECT_EQ(slow, row.slow);
     EXPECT_EQ(verdict.doubt / 1ms, row.doubt / 1ms);
   }
+}
+
+bool finds_slow(char name, const Row& row) {
+  Neighbours own = live_through(row).front();
+  own.note_demand(kNow);
+  return verdict_of(own, row).members[place_of(name)].is_slow;
+}
+
+TEST(Verdict, AFirstHolderWithoutAVoteFindsASlowDisk) {
+  Row row{.strikes = {{"A", "D", 0, 8}}};
+  ASSERT_TRUE(finds_slow('D', row));
+  row.without_vote = "A";
+  expect_open_bug("first-holder-without-a-vote-is-no-judge", finds_slow('D', row));
 }
 
 TEST(Verdict, TimeThatTheJudgeSpentStalledIsNoSilence) {
