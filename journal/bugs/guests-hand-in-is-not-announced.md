@@ -8,4 +8,4 @@
 
 **Cost.** A modified one can keep searches `partial` until it is expelled with `--now`. A guest who may only search still hands nothing in, and its log now says so.
 
-**Test.** `Guests.HoldersRefuseWhatARoleDoesNotAllow`.
+**Test.** `Guests.HoldersRefuseWhatARoleDoesNotAllow`. `RejoiningAsAGuest` has a test for each role, and expects the failure of `search`.

@@ -12,6 +12,6 @@
 
 **Second fix.** A replacement does not know yet what it will take over. So its first probe asks for room for the longest texts. If that is refused, it reads the texts, and asks again. Only an image within 5 KiB of the limit costs those three reads.
 
-**What remains.** The intent is still left if another write takes the room between the two steps.
+**What remains.** The intent is still left if another write takes the room between the two steps. `Amendments.NorDoesOneThatLosesTheLastRoomToAnother` expects that failure.
 
 **Test.** `Amendments.ARefusedPublishOfTheLargestImageChangesNothing`, whose last line failed before. `test_a_replacement_that_has_no_room_for_the_old_texts_leaves_nothing_to_remove` shows the second.

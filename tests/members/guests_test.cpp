@@ -188,6 +188,7 @@ TEST_F(Guests, TheirKeyServesNoOtherRun) {
   EXPECT_FALSE(guest.open(sealed(holder, holder, *peers[1].member)));
   EXPECT_FALSE(holder.open(sealed(guest, other, holder)));
   EXPECT_FALSE(holder.open(sealed(guest, *peers[1].member, holder)));
+  expect_open_bug("holder-can-pose-as-another", !holder.open(sealed(*peers[2].member, *peers[1].member, holder)));
 }
 
 TEST_F(Guests, AStubbornOneIsShutOutAndTheOthersStay) {

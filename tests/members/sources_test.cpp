@@ -4,6 +4,7 @@
 
 #include "search/forks/rejoin.h"
 #include "tests/members/community.h"
+#include "tests/open_bug.h"
 
 namespace mosaic::members {
 namespace {
@@ -187,6 +188,44 @@ TEST_F(GuestOfALoneSponsor, TakesItsOrdersByRejoining) {
   cut_power(guest);
   start(guest);
   EXPECT_TRUE(guest.ledger().blocks().images.contains({.tail = 2}));
+}
+
+class RejoiningAsAGuest : public PartedLineages {
+ protected:
+  // Whether the network then has an image that only the folder's side had, unless the folder is left as it was.
+  bool hands_in_as(Role role) {
+    const Ticket ticket = ticket_from(peers[0], {.role = role});
+    const std::array newcomers{&add(), &add()};
+    Peer& lone = part();
+    for (Peer* newcomer : newcomers) {
+      newcomer->contacts = {lone.host.address()};
+      start(*newcomer);
+    }
+    world.run_for(2min);
+    const vision::Features image{.descriptors = std::vector<vision::Descriptor>(1)};
+    const auto id = world.run(lone.node->publisher().publish(image, {}, lone.host.clock().now() + 10s));
+    EXPECT_TRUE(id);
+    for (Peer* peer : {newcomers[0], newcomers[1], &lone}) {
+      cut_power(*peer);
+    }
+    world.fabric().heal();
+    lone.credentials.admission = *world.run(redeem_for(lone, ticket));
+    lone.credentials.network_secret.reset();
+    lone.credentials.is_client = true;
+    if (!rejoin(lone, peers[0])) {
+      return true;
+    }
+    world.run_for(5min);
+    const auto record =
+        world.run(peers[0].node->records().read(search::RecordQuery::of(*id), peers[0].host.clock().now() + 10s));
+    return record.value().live();
+  }
+};
+
+TEST_F(RejoiningAsAGuest, WhoMayPublishHandsInItsRecords) { EXPECT_TRUE(hands_in_as(Role::publish)); }
+
+TEST_F(RejoiningAsAGuest, WhoMayOnlySearchDoesSoTooOrIsRefused) {
+  expect_open_bug("guests-hand-in-is-not-announced", hands_in_as(Role::search));
 }
 
 TEST_F(PartedLineages, APeerThatRejoinsBringsItsBlocksButNotItsClosing) {

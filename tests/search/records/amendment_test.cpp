@@ -1,6 +1,7 @@
 // Publishing an image that is there already changes only what was sent, and only for its own publisher.
 #include "search/records/records.pb.h"
 #include "search/records/statement.h"
+#include "tests/open_bug.h"
 #include "tests/search/records/record_network.h"
 
 namespace mosaic::search {
@@ -237,6 +238,35 @@ TEST_F(Amendments, ARefusedPublishOfTheLargestImageChangesNothing) {
   EXPECT_EQ(network.stored_at(first_holder, id_of(bare)).body_version, before);
   EXPECT_FALSE(network.read(id_of(bare)).has_keypoints);
   EXPECT_FALSE(world.run(network.node(kOurs).publisher().remove_named(edit.name, network.in(10s, kOurs)))->wrote);
+}
+
+TEST_F(Amendments, NorDoesOneThatLosesTheLastRoomToAnother) {
+  const vision::Features bare = made_up_image(2);
+  const auto named = [](std::string name) {
+    return ListingEdit{
+        .name = std::move(name), .title = std::string(kMaxTitleBytes, 't'), .url = std::string(kMaxUrlBytes, 'u')};
+  };
+  size_t number = 1000;
+  while (network.publish(0, bare, named(std::to_string(number)))) {
+    ++number;
+  }
+  ASSERT_TRUE(network.remove(0, id_of(bare), "1000"));
+  world.fabric().set_links([far = world.host(kOurs).address()](Address from, Address /*to*/) {
+    return simulated::Link{.delay = from == far ? 200ms : 1ms};
+  });
+  std::optional<Outcome<ImageId>> late;
+  TaskScope scope;
+  scope.spawn(RecordNetwork::keep_result(
+      network.node(kOurs).publisher().publish(bare, named("late"), network.in(10s, kOurs)), &late));
+  // It has heard that there is room.
+  world.run_for(250ms);
+  ASSERT_TRUE(network.publish(0, bare, named("1000")));
+  ASSERT_TRUE(world.run_until([&] { return late.has_value(); }));
+  ASSERT_EQ(late->failure().kind, Failure::Kind::too_large);
+  const Outcome<Removal> removal = world.run(network.node(0).publisher().remove_named("late", network.in(10s, 0)));
+  ASSERT_TRUE(removal);
+  EXPECT_EQ(removal->removed, 0);
+  expect_open_bug("refused-publish-leaves-an-intent", !removal->wrote);
 }
 
 TEST_F(Amendments, AnotherPublisherAddsOnlyThePartOfTheGeometryThatIsMissing) {

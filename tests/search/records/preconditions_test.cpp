@@ -1,5 +1,6 @@
 // Writes that take effect only if a listing is as their client has read it.
 #include "search/records/statement.h"
+#include "tests/open_bug.h"
 #include "tests/search/records/record_network.h"
 
 namespace mosaic::search {
@@ -169,6 +170,36 @@ TEST_F(Preconditions, ARepeatedRemovalOfAVersionEndsNoNewPublish) {
     EXPECT_TRUE(*published);
     EXPECT_TRUE(network.read(id).live()) << wait / 1ms;
   }
+}
+
+// If the first publish came after the removal, so did the second.
+TEST_F(Preconditions, TwoImagesOfANameEndAtOneMoment) {
+  const vision::Features first = image;
+  const size_t near = network.holders_of(id).front();
+  const ImageId first_id = id;
+  while (network.holders_of(id_of(made_up_image(images + 1, 4))).front() == near) {
+    ++images;
+  }
+  list_new_image();
+  const Address remover = world.host(kOurs).address();
+  world.fabric().set_links(
+      [remover, far = world.host(network.holders_of(id).front()).address()](Address from, Address to) {
+        return simulated::Link{.delay = from == remover && to == far ? 200ms : 1ms};
+      });
+  std::optional<Outcome<Removal>> removal;
+  TaskScope scope;
+  scope.spawn(RecordNetwork::keep_result(ours().remove_named("a", soon()), &removal));
+  while (network.read(first_id).live()) {
+    world.run_for(10ms);
+  }
+  const ListingEdit edit{.name = "a", .unless_removed = true};
+  const Outcome<ImageId> earlier = network.publish(0, first, edit);
+  const Outcome<ImageId> later = network.publish(0, image, edit);
+  ASSERT_TRUE(world.run_until([&] { return removal.has_value(); }));
+  ASSERT_TRUE(*removal);
+  EXPECT_TRUE(network.list(kOurs).empty());
+  const bool is_refused = !earlier && earlier.failure().kind == Failure::Kind::not_found;
+  expect_open_bug("removal-by-name-shows-its-steps", !is_refused || !later);
 }
 
 }  // namespace

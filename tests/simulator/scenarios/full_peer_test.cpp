@@ -3,6 +3,8 @@
 
 #include <ranges>
 
+#include "search/forks/rejoin.h"
+#include "tests/open_bug.h"
 #include "tests/simulator/simulation.h"
 
 namespace mosaic::simulator {
@@ -37,6 +39,33 @@ TEST(FullPeer, ServesAgainAfterARestartHoweverManyPublishesWereRefused) {
     EXPECT_EQ(simulation.world.run(users.remove(cluster.peer(0), image)), Answer::complete);
   }
   EXPECT_EQ(simulation.checker.violation(), std::nullopt);
+}
+
+TEST(FullPeer, KeepsToItsLimitBesideTheRecordsThatItHasSetAside) {
+  const storage::StoreOptions options{.max_disk_bytes = uint64_t{2} << 20};
+  Simulation simulation(1, {.peers = 3, .store = options, .index = {.frozen = true}});
+  simulated::World& world = simulation.world;
+  Users& users = simulation.users;
+  simulation.require_settling();
+  Peer& peer = simulation.cluster.peer(0);
+  while (peer.node->store().room_bytes() > 0) {
+    ASSERT_EQ(world.run(users.publish(peer, users.new_image(100))), Answer::complete);
+  }
+  simulation.cluster.crash(peer);
+  storage::DiskStore store(peer.host.runtime(), options);
+  const auto bytes_once_full = [&] {
+    for (uint64_t key = 0; store.bytes_until_full() > 0; ++key) {
+      dht::Batch batch;
+      batch.add({dht::Key{key}, "z", dht::Version{1}, std::string(2000, '.')});
+      std::ignore = store.apply(batch);
+      world.run_for(1s);
+    }
+    return peer.host.disk().used_bytes();
+  };
+  ASSERT_LE(bytes_once_full(), options.max_disk_bytes);
+  ASSERT_TRUE(world.run(search::finish_rejoining(&peer.host.runtime(), &store, 0)));
+  world.run_for(1min);
+  expect_open_bug("set-aside-copies-pass-max-disk", bytes_once_full() <= options.max_disk_bytes);
 }
 
 }  // namespace
