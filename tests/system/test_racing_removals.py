@@ -19,12 +19,12 @@ from .timing import each, meanwhile, together, until
 
 @needs_prompt_cores
 def test_a_removal_by_name_passes_beside_a_publish_that_full_peers_refuse(site):
-    peer, *_ = site.found(3, "--max-disk", "4MiB")
+    peer, *_ = holders = site.found(3, "--max-disk", "4MiB")
     far = site.distant_client(peer, 120)
     for n in range(6):
         peer.save(descriptors(n, 20), name=f"n{n}")
     numbers = itertools.count(100)
-    is_full = until(lambda: are_refused_for_room(peer, [next(numbers) for _ in range(4)]), 120, pause=0)
+    is_full = until(lambda: are_refused_for_room(holders, [next(numbers) for _ in range(4)]), 120, pause=0)
     require(is_full, "the stores do not fill")
 
     def removal(n):
