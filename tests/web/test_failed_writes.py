@@ -183,6 +183,22 @@ def test_a_picture_that_was_replaced_meanwhile_is_not_called_removed(page, netwo
     page.until_it_says("Restored")
 
 
+def test_a_picture_that_was_renamed_meanwhile_is_not_called_removed(page, network, tmp_path):
+    picture = paint(tmp_path / "moving.jpg", village(193)).read_bytes()
+    peer = network.peers[0]
+    peer.request("POST", "/v1/images?name=moving-old.jpg", picture, "image/jpeg")
+    page.enter_token()
+    page.one("#filter").send_keys("moving-")
+    page.until_it_says("moving-old.jpg")
+    page.until(lambda: "so far" not in page.one("#listing-count").text)
+    peer.request("POST", "/v1/images?name=moving-new.jpg", picture, "image/jpeg")
+    peer.request("DELETE", "/v1/listings?name=moving-old.jpg")
+    page.one('button[aria-label="Remove moving-old.jpg"]').click()
+    page.browser.switch_to.alert.accept()
+    page.until_it_says("Nothing was removed: moving-old.jpg")
+    page.until_it_says("moving-new.jpg")
+
+
 def test_the_id_of_a_request_is_no_acknowledgement(page, pair):
     spoil_writes(page, 'return Response.json({id: "444535f9378a3dfa1b8604bc9e05a303"});')
     type_title(page, "New", Keys.ENTER, opening=pair[0])

@@ -156,6 +156,13 @@ async function mayBeListed(name) {
   return !page || page.partial || page.listings.length > 0;
 }
 
+// A sync moves a listing when its file or URL gets another name.
+async function mayHaveMoved(own) {
+  const record = await request("GET", `${pathOf(own)}/mine`).catch(() => null);
+  const isKnown = ({ name }) => collection.some((each) => each.id === own.id && each.name === name);
+  return !record || !record.listings.every(isKnown);
+}
+
 async function remove(own) {
   const key = keyOf(own);
   if (!confirm(`Remove ${nameOf(own)} from the network?`)) return;
@@ -166,13 +173,13 @@ async function remove(own) {
     const answer = await inTurn({ own }, () => write("DELETE", pathOf(own), { query: { name: own.name } })).catch(() => null);
     if (!answer) return;
     // Otherwise an earlier try, or somebody else, has done just what was asked.
-    const mayBeReplaced = answer.removed === 0 && own.name && (await mayBeListed(own.name));
+    const mayLiveOn = answer.removed === 0 && own.name && ((await mayBeListed(own.name)) || (await mayHaveMoved(own)));
     const others = answer.other_listings > 0 && ` It can still be found by ${answer.more_listings ? "at least " : ""}${count(answer.other_listings, "other listing")}.`;
     const neighbour = own.card.nextSibling ?? own.card.previousSibling;
     replace(own);
     (neighbour?.querySelector("button") ?? byId("filter")).focus({ preventScroll: true });
-    if (mayBeReplaced) {
-      const why = " had been removed or replaced already. Look in the list for a newer picture of that name.";
+    if (mayLiveOn) {
+      const why = " had been removed, replaced or renamed already. Look in the list for a newer picture of that name, or for this one under another.";
       say(notice("warning", "Nothing was removed: ", foreignText(nameOf(own)), why, others));
       loadCollection();
     } else {
