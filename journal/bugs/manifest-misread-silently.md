@@ -17,3 +17,7 @@ commas refuses ordinary descriptions.
 
 **Test.** `tests/app/manifest_test.cpp`, and `test_utf8_is_not_read_in_another_encoding` in `tests/end_to_end/test_syncs.py`. It failed
 before the fix.
+
+**Later.** A tester, a model, had a sound table refused for the cell "Pen, ink, wash, and chalk, on laid paper.⏎For the verso see 2.jpg". A name no longer counts where a swallowed row cannot have it:
+in the cell's last part, which ends with the inch mark, or in its first line if the row has had its file. `Manifest.ReadsAQuotedTextOfSeveralLinesThatNamesAPicture` has both.
+Such a cell is still refused if a later line has a picture's name just before a separator or a further line break. That is also how a swallowed row looks.

@@ -91,11 +91,19 @@ TEST(Manifest, RefusesASeparatorInATextThatOnlyPushesOutAnEmptyCell) {
 }
 
 TEST(Manifest, RefusesAQuoteThatALaterRowCloses) {
-  for (const char* text : {"file,title,rights\n1.jpg,\"Wave,Reserved\n2.jpg,Print 12\",CC0\n",
-                           "title;file\n\"Wave;1.jpg\nPrint 12\";2.jpg\n"}) {
+  for (const char* text :
+       {"file,title,rights\n1.jpg,\"Wave,Reserved\n2.jpg,Print 12\",CC0\n",
+        "file,title,rights\n1.jpg,\"Wave,Reserved\n2.jpg\n3.tif,Print 12\",CC0\n",
+        "file,title\n\"1.jpg,Wave\n2.jpg\",Print\n", "title;file\n\"Wave;1.jpg\nPrint 12\";2.jpg\n"}) {
     EXPECT_TRUE(error_of(text).starts_with("line 2: a cell opens with a quote")) << text;
   }
   EXPECT_EQ(error_of("file,title\n1.jpg,\"Oak, elm, ash\nand yew, in 1.jpg and others\"\n"), "no error");
+}
+
+TEST(Manifest, ReadsAQuotedTextOfSeveralLinesThatNamesAPicture) {
+  for (const std::string text : {"Pen, ink, and chalk.\nFor the verso see 2.jpg", "Like 2.jpg\nPen, ink, and chalk"}) {
+    EXPECT_EQ(parse_manifest("file,title,rights\n1.jpg,\"" + text + "\",CC0\n").rows.at(0).label.title, text);
+  }
 }
 
 TEST(Manifest, JoinsTablesOnlyIfTheirColumnsAgree) {

@@ -139,8 +139,13 @@ bool has_swallowed_a_row(const Table& table, const CsvRow& row, size_t file_posi
   };
   return std::ranges::any_of(row.cells, [&](const std::string& cell) {
     const auto separators = static_cast<size_t>(std::ranges::count(cell, table.separator));
-    return cell.find('\n') != std::string::npos && separators + 1 >= std::max<size_t>(row.cells.size(), 2) &&
-           std::ranges::any_of(parse_csv(cell, table.separator),
+    if (cell.find('\n') == std::string::npos || separators + 1 < std::max<size_t>(row.cells.size(), 2)) {
+      return false;
+    }
+    // No file's name is in the rest of a row that has had its file, or in the text that ends with the inch mark.
+    const size_t start = std::cmp_greater(&cell - row.cells.data(), file_position) ? cell.find('\n') : 0;
+    const size_t end = cell.find_last_of({table.separator, '\n'});
+    return std::ranges::any_of(parse_csv(cell.substr(start, end - start), table.separator),
                                [&](const CsvRow& line) { return std::ranges::any_of(line.cells, names_a_file); });
   });
 }
