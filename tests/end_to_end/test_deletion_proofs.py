@@ -160,7 +160,14 @@ def test_an_edit_that_the_pictures_other_file_lacks_keeps_its_listing(peer, clie
         peer.run("publish", "f")
         correct()
     (folder / "1.tif").unlink()
-    with proxying(before_first_write(peer, correct)) as url:
+    correcting = before_first_write(peer, correct)
+
+    def answer(request):
+        # An edit that comes before the new name is listed moves along.
+        is_early = edited == "during a move" and request.method != "DELETE"
+        return request.send_to(peer) if is_early else correcting(request)
+
+    with proxying(answer) as url:
         done = mosaic("publish", "f", "--delete", "--json", "--peer", url, token=peer.token, check=False)
         assert (done.returncode, names(client)) == (1, [*ALL, "one.tif"])
         follow(peer, json.loads(done.stdout)["gone"][0])

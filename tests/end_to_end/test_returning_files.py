@@ -217,6 +217,27 @@ def test_a_listed_rescan_keeps_no_text_of_a_scan_that_is_removed_meanwhile(peer,
     assert [listing.rights for listing in client.listings(name="1.tif")] == ["", ""]
 
 
+@pytest.mark.parametrize(
+    ("before", "title"),
+    [("PUT", ""), ("PUT", "Newer"), pytest.param("DELETE", "", marks=open_bug("move-brings-back-a-cleared-text"))],
+    ids=["cleared before the move", "changed before the move", "cleared during the move"],
+)
+def test_an_edit_that_overtakes_a_move_stands(peer, client, folder, before, title):
+    edit(client, "1.tif", title="Private")
+    (folder / "1.tif").rename("f/one.tif")
+    waiting = [title]
+
+    def answer(request):
+        if request.method == before and waiting:
+            edit(client, "1.tif", title=waiting.pop())
+        return request.send_to(peer)
+
+    with proxying(answer) as url:
+        mosaic("publish", "f", "--peer", url, token=peer.token)
+    assert names(client) == [*ALL[1:], "one.tif"] and not waiting
+    assert [listing.title for listing in client.listings(name="one.tif")] == [title]
+
+
 @open_bug("running-sync-undoes-a-removal")
 def test_a_removal_stands_if_the_move_that_it_overtook_breaks_off(peer, client, folder):
     (folder / "1.tif").rename("f/one.tif")

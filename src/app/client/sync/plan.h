@@ -110,7 +110,7 @@ struct Write {
   std::optional<ImageId> replaces;
   // Why a listing ends, if one does.
   Cause cause{};
-  // A put is void if the user has removed one of these listings since they were read.
+  // A put is void if the user has removed one of these listings since they were read, or edits one before it is sent.
   std::set<Key> continues;
   // Those that --delete has kept for the listing that a put brings back.
   std::optional<Texts> kept_texts;

@@ -12,11 +12,15 @@ namespace {
 
 bool is_in_record(const Entry& entry) { return entry.live && entry.live->state != Listing::State::lost; }
 
-bool is_any_removed(PeerClient& peer, const std::set<Key>& listings) {
+// With `planned_by`, also whether any has other texts than there.
+bool is_any_overtaken(PeerClient& peer, const std::set<Key>& listings, const Survey* planned_by = nullptr) {
   Survey now;
   return std::ranges::any_of(listings, [&](Key key) {
     now.read_record(peer, key.image);
-    return now.at(key).is_removed() || now.at({kEveryName, key.image}).is_removed();
+    const Entry entry = now.at(key);
+    const Entry before = planned_by != nullptr ? planned_by->at(key) : Entry();
+    return entry.is_removed() || now.at({kEveryName, key.image}).is_removed() ||
+           (entry.live && is_in_record(before) && entry.live->texts != before.live->texts);
   });
 }
 
@@ -99,10 +103,10 @@ void Sender::send_notes(std::span<const Write> writes) {
 // No request can be conditional on another listing. So those that it continues are read before it, and again after.
 bool Sender::send(const Write& write, bool takes_name) {
   const ClientRequest request = request_for(write, takes_name);
-  if (is_any_removed(worker_.peer, write.continues) || !save_unless_overtaken(worker_.peer, request)) {
+  if (is_any_overtaken(worker_.peer, write.continues, &survey_) || !save_unless_overtaken(worker_.peer, request)) {
     return false;
   }
-  const bool is_void = is_any_removed(worker_.peer, write.continues);
+  const bool is_void = is_any_overtaken(worker_.peer, write.continues);
   if (is_void) {
     save_unless_overtaken(worker_.peer, request_to_undo(write, survey_.at(write.key).live));
   }
