@@ -68,6 +68,7 @@ def test_a_picture_is_not_lost_by_the_way_in_which_it_is_typed(sync, client, thr
         (image(1, type=["schema:Photograph", "Image"]), 0),
         (image(1, type=["Image", "List"]), 0),
         (image(1, type="foaf:Document", format="image/tiff"), 0),
+        (image(1, type="foaf:Document", format="image/x-tiff"), 0),
         ({"type": "Choice", "items": [image(2, type="Video"), image(1), image(4)]}, 0),
         ({"@type": "oa:Choice", "default": image(2, type="dctypes:Sound"), "item": image(1)}, 0),
         ({"type": "Choice", "items": [image(2, type="Text", format="image/svg+xml"), image(1)]}, 0),

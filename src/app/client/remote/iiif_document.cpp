@@ -55,7 +55,9 @@ bool has_type(const Json& object, Names endings) {
 // Texts and models also come as SVG, DjVu or DWG, which no extractor reads.
 bool has_readable_format(const Json& body) {
   const std::string format = lower_case(string_of(field(body, {"format"})));
-  return std::ranges::any_of(std::array{"jp", "png", "tif", "webp", "gif", "bmp", "hei", "avif", "jxl"},
+  constexpr std::array kStarts{"jp",   "png", "tif", "webp",  "gif",   "bmp",   "hei",
+                               "avif", "jxl", "pjp", "x-png", "x-tif", "x-bmp", "x-ms-bmp"};
+  return std::ranges::any_of(kStarts,
                              [&](const char* start) { return format.starts_with(fmt::format("image/{}", start)); });
 }
 
