@@ -1,5 +1,6 @@
 // A removal by name has only the catalogue to go by, and must still cover the publishes that never got that far.
 #include "search/records/layout.h"
+#include "tests/open_bug.h"
 #include "tests/search/records/record_network.h"
 
 namespace mosaic::search {
@@ -200,6 +201,37 @@ TEST_F(RemovalByName, MissesNoListingThatMovesBetweenThePagesOfALongPast) {
       EXPECT_EQ(item.label.title, "");
     }
   }
+}
+
+TEST_F(RemovalByName, ThatFindsNothingLeftIsFinalAtEveryHolderOfTheCatalogue) {
+  const auto slot = layout::Slot::of(network.node(kOurs).publisher().id(), "a");
+  const std::vector<size_t> holders = network.holders_of({.key = layout::catalogue_key(ImageId(), slot)});
+  const size_t first = holders.front();
+  uint32_t number = 1;
+  while (std::ranges::count(network.holders_of(id_of(made_up_image(number))), first) > 0) {
+    ++number;
+  }
+  ASSERT_TRUE(network.publish(kOurs, made_up_image(number), {.name = "a"}));
+  world.run_for(RecordNetwork::kTidyTime);
+  std::vector<Address> others;
+  for (const size_t holder : std::span(holders).subspan(1)) {
+    others.push_back(world.host(holder).address());
+  }
+  world.fabric().partition({world.host(first).address()}, others);
+  const auto remove_at = [&](size_t peer) {
+    return world.run(network.node(peer).publisher().remove_named("a", network.in(600ms, peer)));
+  };
+  ASSERT_FALSE(remove_at(kOurs));
+  const bool seems_done = static_cast<bool>(remove_at(first));
+  const CatalogueQuery query{.publisher = network.node(kOurs).publisher().id(), .name = "a"};
+  const Outcome<CataloguePage> page =
+      world.run(network.node(holders.back()).catalogues().list(query, network.in(1s, holders.back())));
+  ASSERT_TRUE(page);
+  expect_open_bug("catalogue-lags-behind-a-404", !seems_done || page->partial || page->items.empty());
+
+  world.fabric().heal();
+  world.run_for(RecordNetwork::kTidyTime);
+  EXPECT_TRUE(network.list(holders.back()).empty());
 }
 
 }  // namespace
