@@ -47,5 +47,5 @@ Passing over them always would have refused deletions in every plain manifest wi
 
 The first count stays, since URLs with lasting queries could outvote the signed ones in the second. Our first attempt included URLs for which a listing waits, and an older test showed that this held up sound deletions.
 It costs a `--force` where twins arrive among URLs with signed queries just as a row is dropped.
-**Still open,** by reading and without a test: a *blank* at a URL with both a signed path and a query. Suspecting it would hold up every deletion beside a blank scan with a signed query, which `test_twins_and_a_blank_hold_up_no_deletion_among_urls_with_signed_queries` forbids.
+**Still open** is a *blank* at a URL with both a signed path and a query, so one case of `test_a_blank_at_a_signed_path_ends_no_listing` is expected to fail. Suspecting it would hold up every deletion beside a blank scan with a signed query, which `test_twins_and_a_blank_hold_up_no_deletion_among_urls_with_signed_queries` forbids.
 Both cases of `test_a_placeholder_is_noticed_whatever_the_other_signed_urls_are` failed before, as did a new case in each of the two tests above.

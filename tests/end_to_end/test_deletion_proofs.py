@@ -347,6 +347,16 @@ def test_a_placeholder_is_noticed_whatever_the_other_signed_urls_are(peer, clien
     assert before <= listed and "may serve a placeholder" in done.stderr
 
 
+@pytest.mark.parametrize("query", ["", pytest.param("?width=1000", marks=open_bug("placeholder-at-a-signed-url"))])
+def test_a_blank_at_a_signed_path_ends_no_listing(peer, client, site, query):
+    sync_at(peer, site, "/{signature}/{number}.tif" + query, 1, range(1, 5))
+    before = {listing.id for listing in client.listings()}
+    require(len(before) == 4, "the first sync")
+    subprocess.run(["vips", "black", "www/1.tif", "300", "300"], check=True)
+    sync_at(peer, site, "/{signature}/{number}.tif" + query, 2, range(1, 5))
+    assert {listing.id for listing in client.listings()} == before
+
+
 def test_twins_and_a_blank_hold_up_no_deletion_among_urls_with_signed_queries(peer, client, scan, site):
     scan("www/5.tif", 4)
     subprocess.run(["vips", "black", "www/6.tif", "300", "300"], check=True)
