@@ -43,6 +43,29 @@ def test_a_file_that_returns_during_the_sync_stays(peer, client, scan, folder):
     assert names(client) == [*ALL, "5.tif"]
 
 
+def test_a_removal_that_was_never_acknowledged_is_sent_again(peer, client, folder):
+    """The record shows its ending, and the catalogue does not, as when only the first holder has the tombstone."""
+    catalogue, removals = {}, []
+
+    def answer(request):
+        if request.method == "GET" and request.target.startswith("/v1/listings"):
+            return catalogue.setdefault(request.target, request.send_to(peer))
+        answered = request.send_to(peer)
+        if request.method == "DELETE":
+            removals.append(answered[0])
+            if len(removals) == 1:
+                return 403, b'{"error": "forbidden", "message": "this stops the command"}'
+        return answered
+
+    (folder / "1.tif").unlink()
+    with proxying(answer) as url:
+        command = ("publish", "f", "--delete", "--peer", url)
+        assert mosaic(*command, token=peer.token, check=False).returncode != 0
+        assert "removed " in mosaic(*command, token=peer.token).stdout
+    assert removals == [200, 200]
+    assert names(client) == [name for name in ALL if name != "1.tif"]
+
+
 def test_a_row_that_returns_during_the_sync_stays(peer, client, folder):
     command = ("publish", "f", "--delete", *write_manifest(*ALL[1:]))
     with proxying(before_first_write(peer, lambda: write_manifest(*ALL))) as url:

@@ -91,6 +91,10 @@ bool send_deletion(PeerClient& peer, const Survey& survey, const Entry& orphan, 
 // False if someone else has changed it. The note comes first, and has all that a file needs when it returns.
 bool end(PeerClient& peer, Survey& survey, const Entry& orphan, Note note) {
   const Entry now = survey.at(orphan.key);
+  // An earlier sync has begun to end it, and so far only the record's first holder may have that ending.
+  if (now.ending == Ending::replaced && note.is_gone) {
+    return send_deletion(peer, survey, orphan, /*has_moved=*/false);
+  }
   if (!now.live || now.live->texts != orphan.live->texts) {
     return !now.live;
   }
