@@ -70,10 +70,13 @@ void Compactor::review() {
   if (tails_slow_lookups || idle_with_log || contents_.values().has_waste()) {
     saver_.request_checkpoint();
   }
-  if (written > 0) {
+  const bool waits = merges_wait_for_checkpoint();
+  if (written > 0 || waits) {
     review_soon();
   }
-  start();
+  if (!waits) {
+    start();
+  }
 }
 
 Task<> Compactor::work() {
@@ -82,11 +85,21 @@ Task<> Compactor::work() {
     const bool trained = co_await train_lists();
     const bool merged = co_await merge_some(co_await conditions());
     const bool saved = (!merged && files_.unused().empty()) || co_await saver_.commit_files();
-    wanted_ = wanted_ || (saved && (trained || merged));
+    if (merges_wait_for_checkpoint()) {
+      // The checkpoint starts the work again, unless it fails.
+      review_soon();
+    } else {
+      wanted_ = wanted_ || (saved && (trained || merged));
+    }
     if (!wanted_) {
       co_await await_tombstones();
     }
   }
+}
+
+// A checkpoint holds on to the segments that it began with, so merges beside it take room and give none back yet.
+bool Compactor::merges_wait_for_checkpoint() const {
+  return saver_.is_checkpointing() && files_.bytes_below(kReserveEndsAt) == 0;
 }
 
 Task<> Compactor::merge_short_segments() {

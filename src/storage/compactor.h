@@ -36,6 +36,7 @@ class Compactor {
   Task<bool> train_lists();
   Task<bool> merge_some(MergeConditions conditions);
   bool is_full() const { return files_.bytes_below(kGrowthEndsAt) == 0; }
+  bool merges_wait_for_checkpoint() const;
   uint64_t max_segment_bytes() const;
   uint64_t shared_file_bytes(const MergeConditions& conditions) const;
   Task<MergeConditions> conditions();

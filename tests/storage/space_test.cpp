@@ -372,6 +372,50 @@ TEST_P(SmallStore, HasAReserveThatIsWithinItsLimitToo) {
   EXPECT_LE(peak, GetParam());
 }
 
+// Can hold one job back, as a busy machine does to a thread of low priority.
+class StarvedWorkers final : public Workers {
+ public:
+  explicit StarvedWorkers(Runtime& runtime) : runtime_(runtime), timer_(runtime.clock) {}
+
+  void delay_next_job(Duration delay) { delay_ = delay; }
+
+  Future<> run(std::function<void()> work) override {
+    if (delay_ == Duration::zero()) {
+      return runtime_.workers.run(std::move(work));
+    }
+    const Promise<> done(runtime_.clock);
+    timer_.set(runtime_.clock.now() + std::exchange(delay_, {}), [work = std::move(work), done] {
+      work();
+      done.set();
+    });
+    return done.future();
+  }
+
+ private:
+  Runtime& runtime_;
+  Timer timer_;
+  Duration delay_{};
+};
+
+TEST_P(SmallStore, KeepsWithinItsLimitWhileACheckpointIsSlow) {
+  const uint64_t images = fill();
+  rig.crash();
+  Runtime& host = rig.host.runtime();
+  StarvedWorkers workers(host);
+  Runtime runtime{host.clock, host.random, host.network, host.disk, workers, host.spare_cores, host.log};
+  rig.store.emplace(runtime, rig.options);
+  run_for(30s);
+
+  workers.delay_next_job(30s);
+  for (uint64_t number = 0; number < images; number += 6) {
+    EXPECT_TRUE(rig.store->apply(image(number, 2)));
+  }
+  run_for(60s);
+  EXPECT_LE(peak, GetParam());
+  EXPECT_GT(rig.store->bytes_until_full(), 0);
+  rig.crash();
+}
+
 INSTANTIATE_TEST_SUITE_P(Limits, SmallStore, ::testing::Values(1 << 20, 10'000'000, 50'000'000));
 
 INSTANTIATE_TEST_SUITE_P(ByFreeSpace, StoreLimit, ::testing::Bool());

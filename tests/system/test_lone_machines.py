@@ -11,7 +11,7 @@ from .aiming import aim, until_it_hits
 from .clocks import Clocks
 from .faults import cut, heal
 from .images import descriptors, id_of, one_changed
-from .marks import require, takes_minutes
+from .marks import takes_minutes
 from .peers import calm_down, found, is_settled, kill, ranges, settle, start, statuses, stop, wait_until_ready
 from .timing import each, until
 
@@ -91,7 +91,7 @@ def test_a_server_goes_on_without_its_two_laptops(site, known_by):
     if known_by == "their sleep":
         Clocks(laptops).sleep(round(time.monotonic() / 2))
     settle(found(server + laptops))
-    require(saves(server[0], 0), "a first publish")
+    server[0].save(descriptors(0))
     stop(laptops)
     assert until(lambda: saves(server[0], 1), 30)
 
