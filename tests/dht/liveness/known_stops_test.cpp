@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "dht/consensus/lineage.h"
+#include "runtime/simulated/stutter.h"
 #include "tests/dht/replication/machines.h"
 #include "tests/dht/replication/regions.h"
 #include "tests/open_bug.h"
@@ -363,6 +364,72 @@ TEST(KnownStops, TheMachineWithMostPeersGetsABadLineBesideTwoLonePeers) {
   set_lines({});
   network.saved.erase(kKey);
   expect_full_service(network);
+}
+
+Task<> leave(TestPeer* peer, bool* has_left) {
+  *has_left = !co_await peer->dht().leave(peer->host.clock().now() + 10min);
+}
+
+// The other voters of a range's majority die just after its first holder has begun to leave.
+bool serves_after_a_recovery_in(Duration wait) {
+  TestNetwork network(12);
+  network.put_many(200);
+  TestPeer& leaver = *network.holders(kKey).front();
+  const Epoch before = leaver.dht().holding(kKey).value().epoch;
+  bool has_left = false;
+  TaskScope leaving;
+  leaving.spawn(leave(&leaver, &has_left));
+  EXPECT_TRUE(network.world.run_until([&] { return leaver.dht().holding(kKey).value().epoch > before; }));
+  const std::vector<RangeStatus> ranges = leaver.dht().status().ranges;
+  const RangeStatus& range = *std::ranges::find_if(ranges, [](const auto& one) { return one.range.contains(kKey); });
+  for (TestPeer* peer : network.live()) {
+    const PeerInfo& self = peer->dht().self();
+    if (peer != &leaver && (std::ranges::count(range.serving, self) > 0 || self == range.witnesses.front())) {
+      peer->kill();
+    }
+  }
+  network.world.run_for(wait);
+  const Peers survivors = network.live();
+  TestPeer& recoverer = *(survivors.front() != &leaver ? survivors.front() : survivors.back());
+  EXPECT_EQ(network.world.run(recoverer.dht().force_recovery()).failure, std::nullopt);
+  network.world.run_for(1min);
+  return saves_everywhere(network, recoverer);
+}
+
+TEST(KnownStops, ARecoveryBeginsASecondAfterDeathsBesideALeaver) {
+  EXPECT_TRUE(serves_after_a_recovery_in(5s));
+  expect_open_bug("prompt-recover-skips-a-leavers-range", serves_after_a_recovery_in(1s));
+}
+
+// Whether a lone peer that stutters is gone after half a minute.
+bool leaves_beside_a_lone_peer(bool that_stutters) {
+  TestNetwork network(machines("AAABC"));
+  network.put_many(100);
+  const auto write_for = [&](Duration length) {
+    for (const Time end = network.world.now() + length; network.world.now() < end; network.world.run_for(50ms)) {
+      network.put(network.peers[0], Key{network.world.random()()}, "load");
+    }
+  };
+  const auto stutter = [&](TestPeer& peer) {
+    return std::make_unique<simulated::Stutter>(network.world.clock(), std::vector{&peer.host}, 900ms, 980ms);
+  };
+  auto other = stutter(network.peers[4]);
+  write_for(12s);
+  const auto own = stutter(network.peers[3]);
+  write_for(20s);
+  if (!that_stutters) {
+    other.reset();
+  }
+  bool has_left = false;
+  TaskScope leaving;
+  leaving.spawn(leave(&network.peers[3], &has_left));
+  write_for(30s);
+  return has_left;
+}
+
+TEST(KnownStops, OneOfTwoSlowLonePeersLeaves) {
+  EXPECT_TRUE(leaves_beside_a_lone_peer(false));
+  expect_open_bug("leave-crawls-beside-a-second-slow-machine", leaves_beside_a_lone_peer(true));
 }
 
 }  // namespace
