@@ -21,3 +21,5 @@ before the fix.
 **Later.** A tester, a model, had a sound table refused for the cell "Pen, ink, wash, and chalk, on laid paper.⏎For the verso see 2.jpg". A name no longer counts where a swallowed row cannot have it:
 in the cell's last part, which ends with the inch mark, or in its first line if the row has had its file. `Manifest.ReadsAQuotedTextOfSeveralLinesThatNamesAPicture` has both.
 Such a cell is still refused if a later line has a picture's name just before a separator or a further line break. That is also how a swallowed row looks.
+
+Another tester, a model, had a swallowed row pass whose URL had a query or no ending. `--delete` removed its listing, and its signed URL became a title. A URL now counts by its ending without the query, or if the row's own has none, by its folder. `Manifest.RefusesAQuoteThatALaterRowCloses` has both.

@@ -26,6 +26,9 @@ We could not reuse the doubt of a new picture, whose "another work" clears all t
 
 **Not taken.** Sparing the original when its lookalike goes too, which would keep a deleted series public. Asking about every deleted lookalike, which would stop most fillings of a form that return.
 
-**Cost.** One question for a later filling of a form that returns alone, and lacks a kind of text. An original and a rescan that were first synced together raise none.
+**Cost.** One question for a later filling of a form that returns alone, and lacks a kind of text.
+
+**Still open.** An original and a rescan that were first synced together raise none, since they look like two fillings of one batch. To tell, the note would have to say what `--delete` had spared it for. `test_a_rescan_that_was_first_synced_with_its_original_is_offered_the_texts` is expected to fail.
+The tester of this fix, a model, showed that, and that a rescan which returned scanned once more raised none either. It does now.
 
 **Test.** `test_a_rescan_that_was_deleted_with_its_original_is_offered_the_texts`, which was an expected failure, and `test_an_original_that_was_deleted_with_its_rescan_returns_without_a_doubt`.

@@ -40,12 +40,14 @@ Passing over them always would have refused deletions in every plain manifest wi
 
 | shape | why the guard missed it | now |
 | --- | --- | --- |
-| A signature in the path, and a lasting query | A URL with a query and a path of its own was left out | A second count includes those, unless a listing waits at their path |
+| A signature in the path, and a lasting query | A URL with a query and a path of its own was left out | A second count is over all URLs, and suspects those that have the query of a missing one, or like it have none |
 | The sound URLs are signed in the query | For the same reason, no picture seemed to have moved | The same |
 | Five unsigned URLs beside eight signed ones | Each placeholder took a vote from the moved pictures | Missing pictures vote with the moved ones, if any has moved |
 | Documents of two pages | Only single pages counted as moved | Any page counts |
 
-The first count stays, since URLs with lasting queries could outvote the signed ones in the second. Our first attempt included URLs for which a listing waits, and an older test showed that this held up sound deletions.
-It costs a `--force` where twins arrive among URLs with signed queries just as a row is dropped.
-**Still open** is a *blank* at a URL with both a signed path and a query, so one case of `test_a_blank_at_a_signed_path_ends_no_listing` is expected to fail. Suspecting it would hold up every deletion beside a blank scan with a signed query, which `test_twins_and_a_blank_hold_up_no_deletion_among_urls_with_signed_queries` forbids.
-Both cases of `test_a_placeholder_is_noticed_whatever_the_other_signed_urls_are` failed before, as did a new case in each of the two tests above.
+The first count stays, since URLs with lasting queries could outvote the signed ones in the second.
+Both cases of `test_a_placeholder_is_noticed_whatever_the_other_signed_urls_are` failed before, as did a new case in each of the two tests above, and one of `test_a_blank_at_a_signed_path_ends_no_listing`.
+
+**Two regressions,** found by a tester of that fix, a model. At first the second count suspected every URL, so twins among signed queries stopped `--delete`, and removed twins did so every night. An ended listing has no name, so we cannot see whether a picture has changed its path. But a missing one still has its name, and a query that it shares with a URL of tonight is no signature.
+And the votes of missing pictures outweighed the small first batch of a plain manifest that had grown. They now count against all URLs that are older than the first move.
+`test_new_or_removed_twins_hold_up_no_deletion_among_signed_queries` and `test_twins_and_a_rename_hold_up_no_deletion_among_plain_urls` failed before. By reading, URLs whose path and query both change with each export stay unguarded.

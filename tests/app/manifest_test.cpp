@@ -91,10 +91,12 @@ TEST(Manifest, RefusesASeparatorInATextThatOnlyPushesOutAnEmptyCell) {
 }
 
 TEST(Manifest, RefusesAQuoteThatALaterRowCloses) {
-  for (const char* text :
-       {"file,title,rights\n1.jpg,\"Wave,Reserved\n2.jpg,Print 12\",CC0\n",
-        "file,title,rights\n1.jpg,\"Wave,Reserved\n2.jpg\n3.tif,Print 12\",CC0\n",
-        "file,title\n\"1.jpg,Wave\n2.jpg\",Print\n", "title;file\n\"Wave;1.jpg\nPrint 12\";2.jpg\n"}) {
+  for (const char* text : {"file,title,rights\n1.jpg,\"Wave,Reserved\n2.jpg,Print 12\",CC0\n",
+                           "file,title,rights\n1.jpg,\"Wave,Reserved\n2.jpg\n3.tif,Print 12\",CC0\n",
+                           "file,title\n\"1.jpg,Wave\n2.jpg\",Print\n",
+                           "file,title,rights\nhttp://a/1.jpg?s=1,\"Wave,InC\nhttp://a/2.jpg?s=2,12\",CC0\n",
+                           "file,title,rights\nhttp://a/img/1,\"Wave,InC\nhttp://a/img/2,12\",CC0\n",
+                           "title;file\n\"Wave;1.jpg\nPrint 12\";2.jpg\n"}) {
     EXPECT_TRUE(error_of(text).starts_with("line 2: a cell opens with a quote")) << text;
   }
   EXPECT_EQ(error_of("file,title\n1.jpg,\"Oak, elm, ash\nand yew, in 1.jpg and others\"\n"), "no error");

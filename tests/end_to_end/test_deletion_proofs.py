@@ -370,7 +370,7 @@ def test_a_placeholder_is_noticed_whatever_the_other_signed_urls_are(peer, clien
     assert before <= listed and "may serve a placeholder" in done.stderr
 
 
-@pytest.mark.parametrize("query", ["", pytest.param("?width=1000", marks=open_bug("placeholder-at-a-signed-url"))])
+@pytest.mark.parametrize("query", ["", "?width=1000"])
 def test_a_blank_at_a_signed_path_ends_no_listing(peer, client, site, query):
     sync_at(peer, site, "/{signature}/{number}.tif" + query, 1, range(1, 5))
     before = {listing.id for listing in client.listings()}
@@ -386,6 +386,25 @@ def test_twins_and_a_blank_hold_up_no_deletion_among_urls_with_signed_queries(pe
     for night in (1, 2):
         sync_at(peer, site, "/{number}.tif?signature={signature}", night, range(night, 7))
         assert len(names(client)) == 6 - night
+
+
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_new_or_removed_twins_hold_up_no_deletion_among_signed_queries(peer, client, scan, site, is_removed):
+    scan("www/5.tif", 9), scan("www/6.tif", 9)
+    pattern = "/{number}.tif?signature={signature}"
+    sync_at(peer, site, pattern, 1, range(1, 7 if is_removed else 6))
+    if is_removed:
+        peer.run("remove", next(one.id for one in client.listings() if "/5.tif" in one.name))
+    assert sync_at(peer, site, pattern, 2, range(2, 7)).returncode == 0
+    assert len(names(client)) == (3 if is_removed else 5)
+
+
+def test_twins_and_a_rename_hold_up_no_deletion_among_plain_urls(peer, client, scan, site):
+    for number, picture in {5: 5, 6: 5, 7: 7, 8: 1}.items():
+        scan(f"www/{number}.tif", picture)
+    for numbers in (range(1, 5), range(1, 8), range(2, 9), range(4, 9)):
+        assert sync_at(peer, site, "/{number}.tif", 0, numbers).returncode == 0
+        assert len(names(client)) == len(numbers)
 
 
 def test_twins_hold_up_no_deletion_of_the_oldest_urls(peer, client, scan, site):
@@ -473,9 +492,12 @@ def deleted_pair(peer, client, scan, site):
     require(sync_rights(peer, site).returncode == 0 and len(names(client)) == 3, "the deletion")
 
 
-@pytest.mark.parametrize("title", ["One", ""])
-def test_a_rescan_that_was_deleted_with_its_original_is_offered_the_texts(peer, client, site, deleted_pair, title):
+@pytest.mark.parametrize(("title", "picture"), [("One", 1.1), ("", 1.1), ("One", 1.2)])
+def test_a_rescan_that_was_deleted_with_its_original_is_offered_the_texts(
+    peer, client, scan, site, deleted_pair, title, picture
+):
     rescan = f"{site.url}/new.tif"
+    scan("www/new.tif", picture)
     assert sync_rights(peer, site, "new.tif").returncode == 1
     settle(peer, {rescan: "--title=One" if title else "--title=''"}, "--manifest", "m.csv", "--delete")
     # The answer lasts through another absence.
@@ -489,3 +511,13 @@ def test_an_original_that_was_deleted_with_its_rescan_returns_without_a_doubt(pe
     assert sync_rights(peer, site, *files).returncode == 0
     assert titles(client) == [(f"{site.url}/1.tif", "One")]
     assert len(names(client)) == 3 + len(files)
+
+
+@open_bug("outage-lets-delete-drop-spared-texts")
+def test_a_rescan_that_was_first_synced_with_its_original_is_offered_the_texts(peer, client, scan, site):
+    scan("www/new.tif", 1.1)
+    sync_rights(peer, site, "1.tif", "new.tif")
+    edit(client, f"{site.url}/1.tif", title="One")
+    require("lacks its texts" in sync_rights(peer, site, "new.tif").stdout, "the doubt")
+    sync_rights(peer, site)
+    assert sync_rights(peer, site, "new.tif").returncode == 1 or titles(client)

@@ -129,12 +129,22 @@ Table find_table(std::string_view text) {
   throw std::runtime_error("no row has the heading \"file\" beside \"title\", \"url\", \"rights\" or \"listing name\"");
 }
 
+bool ends_as_a_picture(const std::string& file_or_url) {
+  const fs::path file = file_or_url.substr(0, file_or_url.find_first_of("?#", file_or_url.find("://")));
+  return has_image_ending(file) || vision::is_ending_of_unread_format(lower_case(file.extension().string()));
+}
+
 // A quote that is not closed takes the rest of its row and the start of a later one into its cell, up to an inch mark
 // or the like. That cell then has a row's worth of separators, and a file's name between them.
 bool has_swallowed_a_row(const Table& table, const CsvRow& row, size_t file_position) {
   const std::string file = file_position < row.cells.size() ? row.cells[file_position] : "";
   const auto names_a_file = [&](const std::string& part) {
-    return has_image_ending(part) ||
+    // A URL without an ending is known by its folder.
+    const bool is_url_of_a_picture =
+        file.find("://") != std::string::npos && part.find("://") != std::string::npos &&
+        (ends_as_a_picture(part) ||
+         (!ends_as_a_picture(file) && part.starts_with(file.substr(0, file.rfind('/') + 1))));
+    return has_image_ending(part) || is_url_of_a_picture ||
            (fs::path(file).has_extension() && part.ends_with(fs::path(file).extension().string()));
   };
   return std::ranges::any_of(row.cells, [&](const std::string& cell) {
@@ -163,11 +173,6 @@ void require_no_surplus_cells(std::span<const CsvRow> table) {
                       row.cells.size(), header.cells.size()));
     }
   }
-}
-
-bool ends_as_a_picture(const std::string& file_or_url) {
-  const fs::path file = file_or_url.substr(0, file_or_url.find_first_of("?#", file_or_url.find("://")));
-  return has_image_ending(file) || vision::is_ending_of_unread_format(lower_case(file.extension().string()));
 }
 
 // A line break in a cell without quotes leaves parts, of which only one names a file. Returns the lines of the rows

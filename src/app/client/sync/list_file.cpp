@@ -458,8 +458,7 @@ class FileListing {
     }
     for (const Entry* original : deleted_lookalikes(page, entries)) {
       const auto came_later_and_went_with_it = [&](const Entry& own) {
-        return page.is(own.key.image) && own.note->gone_since != 0 &&
-               own.note->gone_since == original->note->gone_since &&
+        return own.note->gone_since != 0 && own.note->gone_since == original->note->gone_since &&
                first_noted(own.key.image) > first_noted(original->key.image);
       };
       Texts inherited = texts;

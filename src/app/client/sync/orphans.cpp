@@ -446,56 +446,72 @@ class Orphans {
     return suspect;
   }
 
-  size_t count_missing_urls(uint64_t run) const {
-    std::set<NameTag> names;
+  // The names of the URLs that the run of that number has listed, and that are gone.
+  std::set<std::string_view> missing_urls(uint64_t run) const {
+    std::set<std::string_view> names;
     for (const Orphan& orphan : orphans_) {
       if (orphan.entry->note->since == run && selection_.whole_folders().at(orphan.collection).is_of_urls) {
-        names.insert(orphan.entry->key.name);
+        names.insert(orphan.entry->live->name);
       }
     }
-    return names.size();
+    return names;
   }
 
-  // The same among those with new names, if some pictures of that run have moved to such URLs, and more have moved or
-  // gone than have stayed. A few renamed ones in a manifest of plain URLs are no sign of signatures.
-  const File* placeholder_among_renamed(std::vector<const File*> urls, uint64_t run) const {
-    const size_t stayed = std::erase_if(urls, [&](const File* url) { return has_kept_its_name(*url, run); });
-    const size_t moved = std::ranges::count_if(urls, [&](const File* url) {
-      return std::ranges::any_of(url->pages, [&](const Page& page) {
-        return any(holdings_.of(page.id), [&](const Entry& entry) {
+  // Whether more pictures of that run have moved to new names than have stayed. Missing ones count as moved, but only
+  // against all that were there before the first move. A few renamed ones among plain URLs are no sign of signatures.
+  bool are_signed_anew(const std::vector<const File*>& urls, uint64_t run) const {
+    const auto count_staying = [&](uint64_t since) -> size_t {
+      return std::ranges::count_if(urls, [&](const File* url) { return has_kept_its_name(*url, since); });
+    };
+    size_t moved = 0;
+    uint64_t first_move = survey_.run_number();
+    for (const File* url : urls) {
+      const auto page = std::ranges::find_if(url->pages, [&](const Page& one) {
+        return any(holdings_.of(one.id), [&](const Entry& entry) {
           return entry.key.name != tag_of(url->name) && !entry.live && entry.note && entry.note->since == run;
         });
       });
-    });
-    return moved > 0 && moved + count_missing_urls(run) > stayed ? placeholder_among(urls, run) : nullptr;
+      if (page != url->pages.end() && !has_kept_its_name(*url, run)) {
+        ++moved;
+        const std::optional<Note>& note = holdings_.at({tag_of(url->name), page->id}).note;
+        first_move = note ? std::min(first_move, note->since) : first_move;
+      }
+    }
+    return moved > count_staying(run) ||
+           (moved > 0 && moved + missing_urls(run).size() > count_staying(std::max(run + 1, first_move) - 1));
   }
 
-  // Where a listing waits for its URL, which has been signed anew.
-  std::set<std::string_view> awaited_paths() {
-    std::set<std::string_view> paths;
-    for (const auto& [collection, entries] : kept_) {
-      for (const Entry* entry : entries) {
-        if (!selection_.has_file_named(entry->live->name) && awaits_url(*entry)) {
-          paths.insert(without_hidden_query(entry->live->name));
+  // One of the `suspects` with new names, if `urls` have been signed anew since that run.
+  const File* placeholder_among_renamed(std::vector<const File*> suspects, const std::vector<const File*>& urls,
+                                        uint64_t run) const {
+    std::erase_if(suspects, [&](const File* url) { return has_kept_its_name(*url, run); });
+    return are_signed_anew(urls, run) ? placeholder_among(suspects, run) : nullptr;
+  }
+
+  // A URL that has the query of a missing one, or like it has none, may be that one with another signature in its path.
+  const File* placeholder_with_lasting_query(uint64_t run) const {
+    const auto query_of = [](std::string_view name) { return name.substr(without_hidden_query(name).size()); };
+    std::set<std::string_view> queries;
+    std::ranges::transform(missing_urls(run), std::inserter(queries, queries.end()), query_of);
+    std::vector<const File*> urls;
+    std::vector<const File*> suspects;
+    for (const File& file : selection_.files) {
+      if (file.is_remote) {
+        urls.push_back(&file);
+        if (queries.contains(query_of(file.name))) {
+          suspects.push_back(&file);
         }
       }
     }
-    return paths;
+    return placeholder_among_renamed(suspects, urls, run);
   }
 
   // Where URLs share a path, or have the signature in it, nothing tells which of them has a listing's row now.
   void require_no_placeholder() {
     std::vector<const File*> unmatched;
-    // One with a query and a path of its own may have a signature in that path too. It is no suspect for being blank,
-    // or else a blank scan would hold up every deletion among URLs that are signed in the query.
-    std::vector<const File*> with_queries_too;
-    for (const std::set<std::string_view> awaited = awaited_paths(); const auto& [path, urls] : urls_named_) {
-      const bool is_unmatched = urls.size() != 1 || urls.front()->name == path;
-      if (is_unmatched) {
+    for (const auto& [path, urls] : urls_named_) {
+      if (urls.size() != 1 || urls.front()->name == path) {
         std::ranges::copy(urls, std::back_inserter(unmatched));
-      }
-      if (is_unmatched || (!urls.front()->is_blank && !awaited.contains(path))) {
-        std::ranges::copy(urls, std::back_inserter(with_queries_too));
       }
     }
     std::set<std::pair<std::string_view, uint64_t>> paths;
@@ -511,8 +527,8 @@ class Orphans {
         url = placeholder_among(urls_named_[path], run);
       }
       if (url == nullptr && runs.insert(run).second) {
-        url = placeholder_among_renamed(unmatched, run);
-        url = url != nullptr ? url : placeholder_among_renamed(with_queries_too, run);
+        url = placeholder_among_renamed(unmatched, unmatched, run);
+        url = url != nullptr ? url : placeholder_with_lasting_query(run);
       }
       if (url != nullptr) {
         refuse(fmt::format("{} may serve a placeholder for a missing picture. If it does not, add --force", url->name));
