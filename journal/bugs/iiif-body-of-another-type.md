@@ -20,4 +20,5 @@ The same tester lost a picture behind a clip of a video. A choice now tries its 
 
 A fourth tester, a model, found that `dctypes:MovingImage` passed for a picture, since it ends in "image", and that a choice stopped at `rdf:nil` or at an image in SVG. Every sync then failed, and the advised `--force` could remove the choice's real picture. 0.5.0 has these too.
 That type is now a video, `rdf:nil` is no option, and an SVG is tried last. We did not put off every format that we do not know, since a listed picture that is sent as `application/octet-stream` would then give way to the next option, and be deleted. The same test has the cases.
-That tester also lost a document with the format `image/pjpeg`, so such older names of JPEG, PNG, TIFF and BMP count too. By reading, a body that is typed as a document, with the format of a PSD or a raw file, is still passed over.
+That tester also lost a document with the format `image/pjpeg`. We added older names to our list of formats, and a fifth tester, a model, lost `image/apng` and `image/x-adobe-dng`, and an animated GIF that was typed `MovingImage`.
+A list of what we read deletes whatever it forgets, and a list of what we cannot read only makes a sync fail. So every `image/` format is now a picture's, but for SVG, DjVu, DWG and DXF, and a `MovingImage` is a video only if it gives another format. A video without a format still fails each sync.

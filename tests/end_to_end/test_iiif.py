@@ -62,6 +62,7 @@ def test_a_document_without_its_contents_is_not_taken_for_empty(sync, client, th
 
 
 def test_a_picture_is_not_lost_by_the_way_in_which_it_is_typed(sync, client, three_works):
+    video = image(2, type="dctypes:MovingImage", format="video/mp4")
     for body, exit_code in (
         ({"type": "Composite", "items": [{"type": "TextualBody"}, image(1)]}, 0),
         (image(1, type="image"), 0),
@@ -69,12 +70,14 @@ def test_a_picture_is_not_lost_by_the_way_in_which_it_is_typed(sync, client, thr
         (image(1, type=["Image", "List"]), 0),
         (image(1, type="foaf:Document", format="image/tiff"), 0),
         (image(1, type="foaf:Document", format="image/x-tiff"), 0),
+        (image(1, type="foaf:Document", format="image/x-adobe-dng"), 0),
+        (image(1, type="dctypes:MovingImage"), 0),
         ({"type": "Choice", "items": [image(2, type="Video"), image(1), image(4)]}, 0),
         ({"@type": "oa:Choice", "default": image(2, type="dctypes:Sound"), "item": image(1)}, 0),
         ({"type": "Choice", "items": [image(2, type="Text", format="image/svg+xml"), image(1)]}, 0),
         ({"type": "Choice", "items": [{"type": "SpecificResource", "source": image(2, type="Video")}, image(1)]}, 0),
-        ({"@type": "oa:Choice", "default": image(2, type="dctypes:MovingImage"), "item": image(1)}, 0),
-        ({"type": "Composite", "items": [image(2, type="dctypes:MovingImage"), image(1)]}, 0),
+        ({"@type": "oa:Choice", "default": video, "item": image(1)}, 0),
+        ({"type": "Composite", "items": [video, image(1)]}, 0),
         ({"@type": "oa:Choice", "default": "rdf:nil", "item": image(1)}, 0),
         ({"type": "Choice", "items": [image(2, format="image/svg+xml"), image(1)]}, 0),
         ({"@type": "oa:Choice", "default": "rdf:nil"}, 1),

@@ -52,18 +52,19 @@ bool has_type(const Json& object, Names endings) {
   });
 }
 
-// Texts and models also come as SVG, DjVu or DWG, which no extractor reads.
-bool has_readable_format(const Json& body) {
+// Texts and models also come as SVG, DjVu, DWG or DXF, which no extractor reads.
+bool has_format_of_a_picture(const Json& body) {
   const std::string format = lower_case(string_of(field(body, {"format"})));
-  constexpr std::array kStarts{"jp",   "png", "tif", "webp",  "gif",   "bmp",   "hei",
-                               "avif", "jxl", "pjp", "x-png", "x-tif", "x-bmp", "x-ms-bmp"};
-  return std::ranges::any_of(kStarts,
-                             [&](const char* start) { return format.starts_with(fmt::format("image/{}", start)); });
+  return format.starts_with("image/") &&
+         std::ranges::none_of(std::array{"svg", "djvu", "dwg", "dxf"},
+                              [&](const char* kind) { return format.find(kind) != std::string::npos; });
 }
 
 bool is_picture(const Json& body) {
-  return type_of(body).empty() || (has_type(body, {"image"}) && !has_type(body, {"movingimage"})) ||
-         (is_url(link_in(body)) && has_readable_format(body));
+  // One without a format may be an animation.
+  const bool may_be_video = has_type(body, {"movingimage"}) && !string_of(field(body, {"format"})).empty();
+  return type_of(body).empty() || (has_type(body, {"image"}) && !may_be_video) ||
+         (is_url(link_in(body)) && has_format_of_a_picture(body));
 }
 
 bool is_other_medium(const Json& body) {
