@@ -18,3 +18,5 @@ Checkpoints are built by threads of low priority, so one can be that slow on a b
 **Cost.** A store that is nearly at its limit gives room back later, by at most the rest of a checkpoint and one review of about 2 s. Other stores are not affected.
 
 **Test.** `SmallStore.KeepsWithinItsLimitWhileACheckpointIsSlow` holds a checkpoint's job back for 30 s. Without the fix its three stores passed their limits by 38 to 39%.
+
+On real peers the old program failed the test in 1 of 84 runs, and the new one, beside it, in 0 of 84. Alone that proves little. A probe that removes in the same way, 20 at once on ten cores, saw the old program pass the limit in 3 of 40 runs, and a first form of the fix in 0 of 120, with less other load.

@@ -38,3 +38,18 @@ A reviewer, a model, notes that the priority leaves the assertions as they were 
 **What remains.** The priority needs root, as these tests do anyway. It does nothing for a slow disk, or against other sessions of the kernel's scheduler. The promise check is unchanged, since `make test` gives each worker eight cores.
 
 **Cost.** None to the system.
+
+## A second hunt, before 0.6.0
+
+We made about 4,400 runs of the Python tests on ten cores, which were often saturated. Those of faults ran four times each, five of the promise checks six times, and suspects 10 to 60 times. Most tests of `mosaic publish` in `tests/system` were left out, and so were the bulk loads and the roll of twelve peers.
+
+| what failed | cause |
+| --- | --- |
+| `test_a_store_keeps_within_max_disk` | [a bug](merges-beside-a-checkpoint-pass-max-disk.md) |
+| `test_a_server_goes_on_without_its_two_laptops`, 1 of 8 | Its first publish, before any fault, had one try of 2 s, on saturated cores. On free ones 200 of 200 took 0.1 s or less. It now repeats after `busy`, as other set-ups do. |
+| `test_the_other_users_get_99_percent`, 4 of 8 | Several floods ran at once on five crowded cores. It is unchanged, and needs its prompt cores. |
+| three tests of the page and the routes | Their second runs met the names that their first had left in a shared network. |
+
+No strict expected failure passed, and none of the tests that aim at a moment was seen to miss. `test_a_survivor_may_be_away_for_a_while_during_a_recovery[4.5-pause]` had once failed under heavy load. It passed 16 of 16 runs, so that failure stays untraced.
+
+**A wrong guess.** Several set-ups require something of the placement, such as that two voters share under half of the ring. Random ids did not change that share in 80 foundings.
