@@ -50,6 +50,6 @@ We made about 4,400 runs of the Python tests on ten cores, which were often satu
 | `test_the_other_users_get_99_percent`, 4 of 8 | Several floods ran at once on five crowded cores. It is unchanged, and needs its prompt cores. |
 | three tests of the page and the routes | Their second runs met the names that their first had left in a shared network. |
 
-No strict expected failure passed, and none of the tests that aim at a moment was seen to miss. `test_a_survivor_may_be_away_for_a_while_during_a_recovery[4.5-pause]` had once failed under heavy load. It passed 16 of 16 runs, so that failure stays untraced.
+No strict expected failure passed. Of the tests that aim at a moment, only the one whose finisher is away missed, once in 24 runs. `test_a_survivor_may_be_away_for_a_while_during_a_recovery[4.5-pause]` had once failed under heavy load. It passed 16 of 16 runs, so that failure stays untraced.
 
 **A wrong guess.** Several set-ups require something of the placement, such as that two voters share under half of the ring. Random ids did not change that share in 80 foundings.
