@@ -1,6 +1,6 @@
 # Reads stop when the disks of all peers fill during publishes
 
-Version 0.5.0 has it too.
+**Partly open.** Version 0.5.0 has it too.
 
 **Found by** the tester of the operator's tools, a model, on real peers.
 
@@ -14,7 +14,16 @@ still had four serving holders. In the simulator they resigned one after another
 
 **Fix.** Such a holder keeps its lease if the survey shows another that neither serves nor syncs. Resigning only after the first phase has passed would be more general, but it changes every `leave` too.
 
-**What remains,** by reading. Holders that all plan within the first second of the fault do not see each other's failed syncs. The first guess may also be a second cause.
+**Still open.** Holders that plan at the same moment do not see each other's resignations. A tester of the fix, a model, showed that on real peers, where up to 21 of 60 reads were `busy`.
+
+| before the disks failed | all syncs fail | a shared disk fills |
+| --- | --- | --- |
+| nothing | 0 of about 30 runs | 0 of 8 |
+| a peer died 2 to 15 s earlier | 8 of 9 | 1 of 8 |
+| delays of 10 or 40 ms | 3 of 4 | 0 of 5 |
+
+A round trip, or the wait for a silent witness, lets all four plans overlap. So our own runs passed partly because their peers were so close. Resigning after the first phase is the fix to try.
+`KnownStops.TheDisksOfDistantPeersFailTogether` expects that failure.
 
 **Cost.** Of two holders whose disks fail, the second can wait for the first one's epoch before it goes.
 

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "storage/store_files.h"
+#include "tests/open_bug.h"
 #include "tests/storage/store_rig.h"
 
 namespace mosaic::storage::testing {
@@ -184,6 +185,21 @@ TEST(StoreDamage, NoBadPageOfTheLogCostsWhatIsInOtherFiles) {
       rig.crash();
     }
   }
+}
+
+TEST(StoreDamage, NorDoesOneCostTheNotes) {
+  constexpr size_t kPage = 4096;
+  StoreRig rig(1, {.min_free_bytes = 0});
+  rig.store->put_note("vote", "cast");
+  rig.world.run(rig.store->close(kRun));
+  rig.restart();
+  ASSERT_TRUE(rig.store->notes().contains("vote"));
+  rig.settle();
+  rig.crash();
+  edit_file(rig, rig.files(".log").at(0), [](std::string& bytes) { std::fill_n(bytes.begin(), kPage, '\0'); });
+  rig.open();
+  EXPECT_EQ(rig.store->totals().damage_found, 1);
+  expect_open_bug("one-page-holds-both-copies-of-the-notes", rig.store->notes().contains("vote"));
 }
 
 TEST(StoreDamage, AFrameInTheWrongPlaceIsNotTakenForOne) {

@@ -322,6 +322,27 @@ TEST(KnownStops, ThreePeersRestartAndOneCannotSync) {
   network.expect_nothing_lost();
 }
 
+// Their plans overlap, so none of them sees that another has resigned.
+TEST(KnownStops, TheDisksOfDistantPeersFailTogether) {
+  TestNetwork network(5);
+  network.put_many(50);
+  network.world.fabric().set_all_links({.delay = 40ms});
+  const auto set_failing = [&](bool do_fail) {
+    for (TestPeer& peer : network.peers) {
+      peer.running->store.fails_syncs = do_fail;
+    }
+  };
+  set_failing(true);
+  for (uint64_t range = 0; range < 16; ++range) {
+    ASSERT_FALSE(network.put(network.peers[0], Key{range << 60}, "unsaved", 1ms));
+  }
+  network.world.run_for(1min);
+  expect_open_bug("full-disks-everywhere-stop-reads", reads_everything(network, network.peers[0]));
+
+  set_failing(false);
+  expect_full_service(network);
+}
+
 // Of a range with three holders, in a network without room. Returns whether the range takes a deletion afterwards.
 bool deletes_after_a_holders_absence(Duration absence) {
   TestNetwork network(11);
