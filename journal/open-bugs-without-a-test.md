@@ -8,7 +8,6 @@ Most [open bugs](../docs/known-issues.md) have a test that is expected to fail, 
 | It needs thousands of peers | The overload of a large network, and the partial searches among 12,000 peers |
 | It was seen once, and there is no recipe | Two replacements that left no thumbnail, survivors that were called slow, stray postings after a fork, and the untraced stalls |
 | A test was tried, and did not show it | Four frozen machines in two regions (five simulated layouts). Moved postings of a forgotten word (one try). Both sides stuck after an unfinished `recover` (152 timings). A healthy peer of four that is suspended, and the disk of 0.5 s (three seeds each) |
-| It shows in only some runs | Reads that stop when all disks fill at once (3 of 5) |
 | The tests require today's behaviour | Identical files that swap names, stewards by majority, and stubborn holders |
 | Nobody wrote one | One full peer that fills the others, and a stuck split. A hung disk. The minutes after an overload. The false 404 beside a removal by name, and the 200 at an image's last room. The room of set-aside copies. Rejoining by a `search` invite. The shared traffic key. Routers' leases and renewals. A second true pyramid. A placeholder in a manifest of mostly unsigned URLs. A row that is cut before a link to a picture. An undo file's new page. What is left of the bugs of `leave`, of guests' deputies and of the metrics. TIFF pages of 0.5.0 over HTTP |
 

@@ -42,7 +42,7 @@ def busy_at_full_stores(site, holders):
     assert status in (200, 503)
     if status == 200:
         assert sure(lambda: peer.get(id_of(rows), "/audit"))["min_copies"] >= 3
-    assert peer.catalogue(name="n")
+    assert peer.has(id_of(descriptors(1))) or peer.has(id_of(rows)), "both images are gone"
     aim(status == 503 and peer.has(id_of(rows)), "only its record is stored")
     return id_of(rows), ballast, time.monotonic()
 
