@@ -466,6 +466,21 @@ The tester of the peers' fixes, a model that wrote none of these changes, read t
 | --- | --- | --- |
 | the four that skipped | They begin again with new peers, and fail after five misses (`tests/system/aiming.py`) | stricter |
 | `test_the_old_image_stays_though_the_finisher_was_away` | No name may lack both images, and every old image must stay after the back-out. Only the clock makes a run a miss | Stricter. Nobody has seen the new assertion fail |
-| the set-up `busy_at_full_stores` | It begins again where it used to fail | **Looser**, since a 500 or an unaudited 200 passed for a miss. It now fails on both, which no second reader has checked |
+| the set-up `busy_at_full_stores` | It begins again where it used to fail | **Looser**, since a 500 or an unaudited 200 passed for a miss. It now fails on both, which a later reader found stricter |
 | `AHandoverAcrossRegions…` | It again requires complete searches with results, within 200 ms, and 220 while the news spreads | Stricter than before, and looser than the 160 ms of 0.5.0, since records are confirmed |
 | `WriteAtOneHolder`, `TidyingBesideALostRange` | The set-up moved into a fixture | as strict |
+
+## The last changes before 0.6.0
+
+Three testers, models that wrote none of these changes, read them and did not run them.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `test_the_old_image_stays_though_a_holder_had_begun_to_finish` | Both cases [begin again](bugs/full-stores-test-assumes-who-fills.md) if a holder rightly finished the replacement, or its record was refused | It excuses more, rightly. The reader found that losing both images could pass for a miss, and the assertion that it asked for is there |
+| the set-up `are_refused_for_room` | Fewer than three holders have room, where the asked one had none | Set-up only. Among three peers, the asked one may now have room |
+| `test_a_server_goes_on_without_its_two_laptops` | Its first publish, before any fault, repeats after `busy` | The promise is as strict, and the set-up **looser** |
+| `test_an_edit_that_the_pictures_other_file_lacks_keeps_its_listing` | It edits before the first removal, since an earlier edit now moves along | as strict, at a later moment |
+| `test_a_picture_is_not_lost_by_the_way_in_which_it_is_typed` | Two videos got a format | **Looser.** Their old shapes are now an expected failure |
+| the tests of placeholders, of returning rescans and of unclosed quotes | More cases, and fewer marks | as strict, or stricter |
+| `ConfineToSockets.LeavesNoWayToFilesOrProcesses`, the shifted clocks, and the mutation `tombstone-covers-nothing` | They work under the sanitizers, and it compiles | as strict |
+| thread builds | Races with a frame of libheif are suppressed | **Looser.** That also covers the extractor, though only a test had a false report |

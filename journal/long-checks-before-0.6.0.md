@@ -54,7 +54,7 @@ by which suites had noticed other mutations of the same file, and by their speed
 | --- | --- |
 | a tester's record of 49,591 requests, on 4, 9 and 104 peers | Only known issues showed |
 | the 148 scripts of the bugs of 0.5.0 | 133 passed, and so did 147 controls. One needs a virtual machine and did not run. The 14 others show known issues: 13 of lasting `busy`, and tombstones that stay |
-| 5,000 seeds, 1,593 from 3000001 and 3,407 from 4000001 | No loss or wrong answer. In 4000031, 4001703 and 4001981 a slow peer held up a publish |
+| 5,000 seeds, 1,593 from 3000001 and 3,407 from 4000001 | No loss or wrong answer. A slow peer held up a publish in [4000031](bugs/first-holder-without-a-vote-is-no-judge.md), [4001703](bugs/thin-line-is-suspended-late.md) and [4001981](bugs/witness-reports-a-slow-machines-queue.md) |
 | 52 wide seeds from 3100001, and 80 uneven ones from 3200001 | passed |
 | 271 mutations, with all those in files that had changed | all noticed |
 | address sanitizer: 663 C++ tests, and 942 on real processes | No report. Three failed: two were starved, and one saw sources that had changed since the build |

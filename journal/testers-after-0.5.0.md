@@ -66,3 +66,30 @@ The checker of the manual found one hole.
 
 So the three parts gave 21, 18 and 19 new bugs in turn. **The rate has not fallen since the first fixes**, and more testers would find more.
 Most finds on the fixes were other ways to the same bug, which the fix had missed. No tester has had the last two changes to the commands, for IIIF choices and for placeholders.
+
+## Once more before 0.6.0
+
+CI refused `32ec7dba` for [one test](bugs/full-stores-test-assumes-who-fills.md), so three new testers had it for 25 to 55 minutes each.
+
+| on `32ec7dba` | losses | wrong answers | holes | hangs, health and others |
+| --- | --- | --- | --- | --- |
+| the core, with a record of 373,000 requests and 741 faults, on up to 100 peers | 0 | 2 | 0 | 0 |
+| clients and connectors | 5 | 1 | 0 | 3 |
+| the operator's tools | 1 | 1 | 0 | 2 |
+
+A hunt for tests that fail now and then found [one more](bugs/merges-beside-a-checkpoint-pass-max-disk.md). By the testers' runs, 0.5.0 has all of their 15 too, so no earlier fix had caused any.
+
+| on the fixes of those | finds | of those, caused by a fix |
+| --- | --- | --- |
+| the peers | 2 | 0 |
+| the commands | 6 | 4 |
+| the fixes of those finds | 7 | 5, and one in part |
+
+The peers' fixes held. Nearly all the rest is in three guesses of the sync: whether a row was cut, whether a picture is a placeholder, and whether a IIIF body is a picture. Each mend there moved the line between a loss and a refusal.
+
+Of the core's 13 recorded runs, two never became healthy again, so they had no final check. Neither was repeated or traced, and both look beyond the promised faults.
+- Among ten peers, four froze, three lost power for a second, and 3 s later the last serving holder of four ranges died for good. Those ranges had no server 150 s later.
+- Among seven, cuts had left ranges with five members. One then died, and two came back on old disks.
+
+Three runs with suspensions of up to 31 days ended with 73, 80 and 1,535 stray postings, which no answer showed.
+The tester of the operator's tools lost 6 and 10 images in two runs that killed four or five peers during a `leave`. The leaver had probably handed over to them. Once survivors were counted after the kill, no run lost any, also with those seeds.

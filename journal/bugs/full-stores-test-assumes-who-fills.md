@@ -22,5 +22,7 @@ No limit, wait or workload changed. The count of the removal is now an assertion
 
 **Test.** Each case then passed 48 of 48 runs, and the next test 30 of 30, at load averages of 70 to 240. Five runs of the first case began again once, and none of the second. Five misses in a row fail it.
 
+That change missed a caller in `test_racing_removals.py`, which a fixer's run of the whole stage caught. A [second reader](../changed-tests.md#the-last-changes-before-060) added that one of the two images must be there before a run counts as a miss.
+
 **Wrong guesses.** The last change to this test had made it stricter, and had had no second reader, so we suspected that first. It had no part. [An earlier hunt](tests-take-a-wait-for-a-core-for-a-fault.md) had put this file's failures down to starved cores, and added the very check that caused the second fault.
 A failure in 1 run of 20 survives a few green runs of CI easily: three in a row pass 86% of the time. Only repeating the one test finds it.

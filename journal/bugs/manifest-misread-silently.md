@@ -23,3 +23,6 @@ in the cell's last part, which ends with the inch mark, or in its first line if 
 Such a cell is still refused if a later line has a picture's name just before a separator or a further line break. That is also how a swallowed row looks.
 
 Another tester, a model, had a swallowed row pass whose URL had a query or no ending. `--delete` removed its listing, and its signed URL became a title. A URL now counts by its ending without the query, or if the row's own has none, by its folder. `Manifest.RefusesAQuoteThatALaterRowCloses` has both.
+
+A tester of that fix, a model, had sound tables refused for a note with a link to a PDF or to the museum's own site, which 0.5.0 reads. And URLs such as `/objects/7/image` share no folder, so a swallowed row still passed, and turned InC into CC0.
+Both came from judging a URL by its looks. It now counts by its place: in the file's column of a line that has a separator, and no space after one as prose has. `Manifest.ReadsAQuotedTextOfSeveralLinesWithALink` and two more tables of the older test failed before.

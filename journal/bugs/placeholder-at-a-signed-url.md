@@ -50,4 +50,15 @@ Both cases of `test_a_placeholder_is_noticed_whatever_the_other_signed_urls_are`
 
 **Two regressions,** found by a tester of that fix, a model. At first the second count suspected every URL, so twins among signed queries stopped `--delete`, and removed twins did so every night. An ended listing has no name, so we cannot see whether a picture has changed its path. But a missing one still has its name, and a query that it shares with a URL of tonight is no signature.
 And the votes of missing pictures outweighed the small first batch of a plain manifest that had grown. They now count against all URLs that are older than the first move.
-`test_new_or_removed_twins_hold_up_no_deletion_among_signed_queries` and `test_twins_and_a_rename_hold_up_no_deletion_among_plain_urls` failed before. By reading, URLs whose path and query both change with each export stay unguarded.
+`test_new_or_removed_twins_hold_up_no_deletion_among_signed_queries` and `test_twins_and_a_rename_hold_up_no_deletion_among_plain_urls` failed before.
+
+**A tester of those mends,** a model, found three more.
+
+| shape | state |
+| --- | --- |
+| Plain rows that arrived during an outage outvoted the signed ones on its second night, and three listings went | Fixed. The first move was read from tonight's names, and is now the picture's earliest. `test_plain_urls_that_arrive_during_an_outage_do_not_outvote_the_signed_ones` failed before |
+| Path and query both change with each export, and the listings go | Open, as in 0.5.0. The wider guard had caught it, but also made a sync with removed twins need `--force` every night, which turns off all guards. It is a case of `test_a_placeholder_is_noticed_across_the_paths_of_signed_urls` |
+| Sound deletions are refused beside a blank or twins, if one old rename is all that is left of a batch, or if plain URLs stand among signed ones | Open. `--force` ends it. `test_twins_and_an_old_rename_hold_up_no_deletion_of_a_whole_first_batch` shows one shape |
+
+We stopped there. Five rounds of this guess each traded a loss for a refusal or the reverse, since a dropped row beside new twins and an outage can look the same.
+An end needs something that names a row across exports, such as the manifest's `listing name`, or a note that keeps a hash of the path.

@@ -327,6 +327,9 @@ def sync_at(peer, site, pattern, signature, numbers):
         ("/{signature}/{number}.tif", ()),
         ("/{signature}/{number}.tif?width=1000", ()),
         pytest.param(
+            "/{signature}/{number}.tif?expires={signature}", (), marks=open_bug("placeholder-at-a-signed-url")
+        ),
+        pytest.param(
             "/get?file={number}.tif&signature={signature}", (1, 3), marks=open_bug("placeholder-at-a-signed-url")
         ),
     ],
@@ -354,6 +357,19 @@ def test_a_placeholder_at_signed_urls_is_noticed_beside_unsigned_ones(peer, clie
         before, listed = listed, {listing.id for listing in client.listings()}
         require(night > 0 or len(listed) == 7 + unsigned, "the first sync")
         assert before <= listed
+
+
+def test_plain_urls_that_arrive_during_an_outage_do_not_outvote_the_signed_ones(peer, client, scan, site):
+    posters = [f"{site.url}/{Path(scan(f'www/poster{n}.tif', 20 + n)).name}" for n in range(8)]
+    listed = []
+    for night in range(3):
+        Path(f"www/{night}").mkdir()
+        for number in range(1, 9):
+            scan(f"www/{night}/{number}.tif", 9 if night and number < 4 else number)
+        urls = [f"{site.url}/{night}/{number}.tif" for number in range(1, 9)]
+        peer.run("publish", "--delete", *write_manifest(*posters[: 8 if night else 5], *urls), check=night == 0)
+        listed.append({listing.id for listing in client.listings()})
+        assert listed[0] <= listed[night]
 
 
 @pytest.mark.parametrize(("others", "pages"), [("{number}.tif?signature={night}", 1), ("{night}/{number}.tif", 2)])
@@ -405,6 +421,15 @@ def test_twins_and_a_rename_hold_up_no_deletion_among_plain_urls(peer, client, s
     for numbers in (range(1, 5), range(1, 8), range(2, 9), range(4, 9)):
         assert sync_at(peer, site, "/{number}.tif", 0, numbers).returncode == 0
         assert len(names(client)) == len(numbers)
+
+
+@open_bug("placeholder-at-a-signed-url")
+def test_twins_and_an_old_rename_hold_up_no_deletion_of_a_whole_first_batch(peer, client, scan, site):
+    for number, picture in {5: 5, 6: 5, 7: 7, 8: 1}.items():
+        scan(f"www/{number}.tif", picture)
+    for numbers in (range(1, 4), range(1, 8), range(2, 9)):
+        require(sync_at(peer, site, "/{number}.tif", 0, numbers).returncode == 0, "the earlier syncs")
+    assert sync_at(peer, site, "/{number}.tif", 0, range(4, 9)).returncode == 0
 
 
 def test_twins_hold_up_no_deletion_of_the_oldest_urls(peer, client, scan, site):

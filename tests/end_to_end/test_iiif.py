@@ -4,6 +4,7 @@ import json
 from pathlib import Path
 
 import pytest
+from system.marks import open_bug
 from test_remote_pictures import site, titles  # noqa: F401
 from test_syncs import client, peer, scan  # noqa: F401
 
@@ -72,6 +73,7 @@ def test_a_picture_is_not_lost_by_the_way_in_which_it_is_typed(sync, client, thr
         (image(1, type="foaf:Document", format="image/x-tiff"), 0),
         (image(1, type="foaf:Document", format="image/x-adobe-dng"), 0),
         (image(1, type="dctypes:MovingImage"), 0),
+        (image(1, type=["StillImage", "MovingImage"], format="application/octet-stream"), 0),
         ({"type": "Choice", "items": [image(2, type="Video"), image(1), image(4)]}, 0),
         ({"@type": "oa:Choice", "default": image(2, type="dctypes:Sound"), "item": image(1)}, 0),
         ({"type": "Choice", "items": [image(2, type="Text", format="image/svg+xml"), image(1)]}, 0),
@@ -87,6 +89,14 @@ def test_a_picture_is_not_lost_by_the_way_in_which_it_is_typed(sync, client, thr
         done = sync(a=manifest(canvas("", body), label="a"))
         assert (done.returncode, titles(client)) == (exit_code, ["a", "b", "c"]), body
     assert (sync(a=manifest(canvas("", image(1, type="Video")))).returncode, titles(client)) == (0, ["b", "c"])
+
+
+@open_bug("iiif-body-of-another-type")
+@pytest.mark.parametrize("kind", ["Choice", "Composite"])
+def test_a_video_without_a_format_is_passed_over(sync, three_works, kind):
+    Path("www/film").write_bytes(b"no picture" * 100)
+    video = {"id": "SITE/film", "type": "dctypes:MovingImage"}
+    assert sync(a=manifest(canvas("", {"type": kind, "items": [video, image(1)]}), label="a")).returncode == 0
 
 
 def test_a_document_that_is_nested_too_deeply_is_bad(sync, client, three_works):

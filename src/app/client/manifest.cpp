@@ -16,6 +16,7 @@
 
 #include "app/client/csv.h"
 #include "app/client/output.h"
+#include "app/client/remote/download.h"
 #include "app/client/text_encoding.h"
 #include "app/http/text.h"
 #include "vision/unread_formats.h"
@@ -139,13 +140,15 @@ bool ends_as_a_picture(const std::string& file_or_url) {
 bool has_swallowed_a_row(const Table& table, const CsvRow& row, size_t file_position) {
   const std::string file = file_position < row.cells.size() ? row.cells[file_position] : "";
   const auto names_a_file = [&](const std::string& part) {
-    // A URL without an ending is known by its folder.
-    const bool is_url_of_a_picture =
-        file.find("://") != std::string::npos && part.find("://") != std::string::npos &&
-        (ends_as_a_picture(part) ||
-         (!ends_as_a_picture(file) && part.starts_with(file.substr(0, file.rfind('/') + 1))));
-    return has_image_ending(part) || is_url_of_a_picture ||
+    return has_image_ending(part) ||
            (fs::path(file).has_extension() && part.ends_with(fs::path(file).extension().string()));
+  };
+  // A URL may have no ending, and a text may have links. So one counts only where it stands as a row's file would.
+  const auto has_url_as_file = [&](const CsvRow& line, size_t first_column) {
+    const bool is_prose = line.has_spaced_separator && !row.has_spaced_separator;
+    const size_t position = file_position - first_column;
+    return is_url(file) && !is_prose && line.cells.size() > std::max<size_t>(position, 1) &&
+           is_url(line.cells[position]);
   };
   return std::ranges::any_of(row.cells, [&](const std::string& cell) {
     const auto separators = static_cast<size_t>(std::ranges::count(cell, table.separator));
@@ -153,10 +156,13 @@ bool has_swallowed_a_row(const Table& table, const CsvRow& row, size_t file_posi
       return false;
     }
     // No file's name is in the rest of a row that has had its file, or in the text that ends with the inch mark.
-    const size_t start = std::cmp_greater(&cell - row.cells.data(), file_position) ? cell.find('\n') : 0;
-    const size_t end = cell.find_last_of({table.separator, '\n'});
-    return std::ranges::any_of(parse_csv(cell.substr(start, end - start), table.separator),
-                               [&](const CsvRow& line) { return std::ranges::any_of(line.cells, names_a_file); });
+    const auto column = static_cast<size_t>(&cell - row.cells.data());
+    const size_t start = column > file_position ? cell.find('\n') : 0;
+    // The last separator stays, with the space that may follow it.
+    const size_t end = cell.find_last_of({table.separator, '\n'}) + 2;
+    return std::ranges::any_of(parse_csv(cell.substr(start, end - start), table.separator), [&](const CsvRow& line) {
+      return std::ranges::any_of(line.cells, names_a_file) || has_url_as_file(line, line.line == 1 ? column : 0);
+    });
   });
 }
 

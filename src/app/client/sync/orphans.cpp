@@ -473,8 +473,11 @@ class Orphans {
       });
       if (page != url->pages.end() && !has_kept_its_name(*url, run)) {
         ++moved;
-        const std::optional<Note>& note = holdings_.at({tag_of(url->name), page->id}).note;
-        first_move = note ? std::min(first_move, note->since) : first_move;
+        for (const Entry* entry : holdings_.of(page->id)) {
+          if (entry->note && entry->note->since > run) {
+            first_move = std::min(first_move, entry->note->since);
+          }
+        }
       }
     }
     return moved > count_staying(run) ||
