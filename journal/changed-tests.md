@@ -472,11 +472,11 @@ The tester of the peers' fixes, a model that wrote none of these changes, read t
 
 ## The last changes before 0.6.0
 
-Three testers, models that wrote none of these changes, read them and did not run them.
+Four testers, models that wrote none of these changes, read them and did not run them.
 
 | test | change | verdict |
 | --- | --- | --- |
-| `test_the_old_image_stays_though_a_holder_had_begun_to_finish` | Both cases [begin again](bugs/full-stores-test-assumes-who-fills.md) if a holder rightly finished the replacement, or its record was refused | It excuses more, rightly. The reader found that losing both images could pass for a miss, and the assertion that it asked for is there |
+| `test_the_old_image_stays_though_a_holder_had_begun_to_finish` | Both cases [begin again](bugs/full-stores-test-assumes-who-fills.md) if a holder rightly finished the replacement, or its record was refused | It excuses more, rightly. One reader found that losing both images could pass for a miss, and the next that losing the name then could. Both are asserted now |
 | the set-up `are_refused_for_room` | Fewer than three holders have room, where the asked one had none | Set-up only. Among three peers, the asked one may now have room |
 | `test_a_server_goes_on_without_its_two_laptops` | Its first publish, before any fault, repeats after `busy` | The promise is as strict, and the set-up **looser** |
 | `test_an_edit_that_the_pictures_other_file_lacks_keeps_its_listing` | It edits before the first removal, since an earlier edit now moves along | as strict, at a later moment |

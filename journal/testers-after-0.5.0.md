@@ -84,6 +84,7 @@ A hunt for tests that fail now and then found [one more](bugs/merges-beside-a-ch
 | the peers | 2 | 0 |
 | the commands | 6 | 4 |
 | the fixes of those finds | 7 | 5, and one in part |
+| the fixes of those in turn | 6 | 4 |
 
 The peers' fixes held. Nearly all the rest is in three guesses of the sync: whether a row was cut, whether a picture is a placeholder, and whether a IIIF body is a picture. Each mend there moved the line between a loss and a refusal.
 

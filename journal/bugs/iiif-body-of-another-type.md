@@ -23,7 +23,7 @@ That type is now a video, `rdf:nil` is no option, and an SVG is tried last. We d
 That tester also lost a document with the format `image/pjpeg`. We added older names to our list of formats, and a fifth tester, a model, lost `image/apng` and `image/x-adobe-dng`, and an animated GIF that was typed `MovingImage`.
 A list of what we read deletes whatever it forgets, and a list of what we cannot read only makes a sync fail. So every `image/` format is now a picture's, but for SVG, DjVu, DWG and DXF, and a `MovingImage` is a video only if it gives another format. A video without a format still fails each sync.
 
-A sixth tester, a model, lost a JPEG that was typed both `StillImage` and `MovingImage`, with the format `application/octet-stream`. Each type now counts by itself, and the same test has the case.
+A sixth tester, a model, lost a JPEG that was typed both `StillImage` and `MovingImage`, with the format `application/octet-stream`. Each type now counts by itself. A seventh found that this made a picture of a `video/mp4` that is typed both `MovingImage` and `Image`, so a moving image in a video's format is never one. The same test has both cases.
 
 **Still open.** A video without a format, or a model in an `image/` format that we do not know, hides the picture behind it in a choice. The sync fails, as in 0.5.0, and `--force` then removes that picture's listing.
 Trying such options last would instead delete a listed animation in silence. Two rows of the test had been given a format, which hid this. They are back as the expected failure `test_a_video_without_a_format_is_passed_over`.

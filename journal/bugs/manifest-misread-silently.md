@@ -26,3 +26,11 @@ Another tester, a model, had a swallowed row pass whose URL had a query or no en
 
 A tester of that fix, a model, had sound tables refused for a note with a link to a PDF or to the museum's own site, which 0.5.0 reads. And URLs such as `/objects/7/image` share no folder, so a swallowed row still passed, and turned InC into CC0.
 Both came from judging a URL by its looks. It now counts by its place: in the file's column of a line that has a separator, and no space after one as prose has. `Manifest.ReadsAQuotedTextOfSeveralLinesWithALink` and two more tables of the older test failed before.
+
+The next tester, a model, showed that a space is no sign of prose. A title with a comma, which is why people quote, let a swallowed row pass, and a map's link with commas refused a sound table.
+The site now takes the space's part: the URL must be on the row's own site, or end as a picture before its query. In the cell's first line it may stand further right. Both tests have further tables that failed before.
+
+**Still open,** as in 0.5.0. A quote passes if its row leaves out an empty last cell, since the cell then has too few separators. So it does if the swallowed URL is on another site and has no ending, which is just how a link in a note looks.
+`test_an_unclosed_quote_is_refused` is expected to fail for both. In turn, a sound note is refused if a line has such a link to the row's own site in the file's column, and the note has a row's worth of separators.
+
+Of that tester's 1,200 badly quoted tables of URLs, 1,186 are now refused, and the 14 others have short rows. Eight of its 1,200 sound ones with random notes are refused too. No tester has had this last form.

@@ -60,5 +60,8 @@ And the votes of missing pictures outweighed the small first batch of a plain ma
 | Path and query both change with each export, and the listings go | Open, as in 0.5.0. The wider guard had caught it, but also made a sync with removed twins need `--force` every night, which turns off all guards. It is a case of `test_a_placeholder_is_noticed_across_the_paths_of_signed_urls` |
 | Sound deletions are refused beside a blank or twins, if one old rename is all that is left of a batch, or if plain URLs stand among signed ones | Open. `--force` ends it. `test_twins_and_an_old_rename_hold_up_no_deletion_of_a_whole_first_batch` shows one shape |
 
+The next tester, a model, found two more, both open. That fix makes a URL that was renamed twice hold up deletions beside twins; we kept it, since the loss was worse. And the guard misses a night on which the URLs return to an earlier path, as between two mirrors.
+`test_a_placeholder_is_noticed_when_urls_return_to_an_earlier_path` shows the second.
+
 We stopped there. Five rounds of this guess each traded a loss for a refusal or the reverse, since a dropped row beside new twins and an outage can look the same.
 An end needs something that names a row across exports, such as the manifest's `listing name`, or a note that keeps a hash of the path.

@@ -97,8 +97,11 @@ TEST(Manifest, RefusesAQuoteThatALaterRowCloses) {
                            "file,title\n\"1.jpg,Wave\n2.jpg\",Print\n",
                            "file,title,rights\nhttp://a/1.jpg?s=1,\"Wave,InC\nhttp://a/2.jpg?s=2,12\",CC0\n",
                            "file,title,rights\nhttp://a/img/1,\"Wave,InC\nhttp://a/img/2,12\",CC0\n",
-                           "file,title,rights\nhttp://a/1/image,\"Wave,InC\nhttp://b/2/image,12\",CC0\n",
+                           "file,title,rights\nhttp://a/1/image,\"Wave,InC\nhttp://a/2/image,12\",CC0\n",
+                           "file,title,rights\nhttp://a/1/image,\"Wave,InC\nhttp://a/2/image, 12\",CC0\n",
+                           "title,file,rights\n\"Wave, later,http://a/1/image,InC\n12\",http://a/2/image,CC0\n",
                            "title;file\n\"Wave;http://a/1/image\nPrint 12\";http://a/2/image\n",
+                           "file,title,rights\nhttp://a/1.jpg?s=1,\"Wave,InC\nhttp://b/2.jpg?s=2,12\",CC0\n",
                            "title;file\n\"Wave;1.jpg\nPrint 12\";2.jpg\n"}) {
     EXPECT_TRUE(error_of(text).starts_with("line 2: a cell opens with a quote")) << text;
   }
@@ -115,7 +118,7 @@ TEST(Manifest, ReadsAQuotedTextOfSeveralLinesWithALink) {
   for (const std::string file : {"http://a/1.jpg", "http://a/download?id=1"}) {
     for (const std::string text :
          {"Literature:\nSmith, 1990, http://b/smith.pdf, p. 4", "Pen, ink, and wash.\nhttp://b/smith.pdf, p. 4",
-          "Pen, ink, and wash.\nhttp://a/objects/7\nGift of the artist",
+          "Pen, ink.\nhttp://b/@48.85,2.29,17z\nGift", "Pen, ink, and wash.\nhttp://a/objects/7\nGift of the artist",
           "Pen, ink, and wash.\nVerso: http://b/7v.jpg?w=800\nGift of the artist"}) {
       const std::string table = fmt::format("file,title,rights\n{},\"{}\",CC0\n", file, text);
       EXPECT_EQ(parse_manifest(table).rows.at(0).label.title, text);

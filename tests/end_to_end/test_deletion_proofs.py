@@ -359,6 +359,27 @@ def test_a_placeholder_at_signed_urls_is_noticed_beside_unsigned_ones(peer, clie
         assert before <= listed
 
 
+@open_bug("placeholder-at-a-signed-url")
+def test_a_placeholder_is_noticed_when_urls_return_to_an_earlier_path(peer, client, scan, site):
+    for path in "ab":
+        require(sync_at(peer, site, "/{signature}/{number}.tif", path, range(1, 5)).returncode == 0, "the first syncs")
+    before = {listing.id for listing in client.listings()}
+    scan("www/1.tif", 9), scan("www/2.tif", 9)
+    sync_at(peer, site, "/{signature}/{number}.tif", "a", range(1, 5))
+    assert before <= {listing.id for listing in client.listings()}
+
+
+@open_bug("manifest-misread-silently")
+@pytest.mark.parametrize(
+    "rows",
+    ['{0}/1.tif,"Wave\n{0}/2.tif,Print 12",CC0', '{0}/1.tif,"Wave,InC\n{1}/get?file=2,Print 12",CC0'],
+    ids=["after a short row", "at another site, without an ending"],
+)
+def test_an_unclosed_quote_is_refused(peer, site, rows):
+    Path("m.csv").write_text("file,title,rights\n" + rows.format(site.url, site.url.replace("127.0.0.1", "localhost")))
+    assert "opens with a quote" in peer.run("publish", "--manifest", "m.csv", check=False).stderr
+
+
 def test_plain_urls_that_arrive_during_an_outage_do_not_outvote_the_signed_ones(peer, client, scan, site):
     posters = [f"{site.url}/{Path(scan(f'www/poster{n}.tif', 20 + n)).name}" for n in range(8)]
     listed = []

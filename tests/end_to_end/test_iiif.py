@@ -80,6 +80,7 @@ def test_a_picture_is_not_lost_by_the_way_in_which_it_is_typed(sync, client, thr
         ({"type": "Choice", "items": [{"type": "SpecificResource", "source": image(2, type="Video")}, image(1)]}, 0),
         ({"@type": "oa:Choice", "default": video, "item": image(1)}, 0),
         ({"type": "Composite", "items": [video, image(1)]}, 0),
+        ({"type": "Choice", "items": [video | {"type": ["dctypes:MovingImage", "dctypes:Image"]}, image(1)]}, 0),
         ({"@type": "oa:Choice", "default": "rdf:nil", "item": image(1)}, 0),
         ({"type": "Choice", "items": [image(2, format="image/svg+xml"), image(1)]}, 0),
         ({"@type": "oa:Choice", "default": "rdf:nil"}, 1),

@@ -43,6 +43,7 @@ def busy_at_full_stores(site, holders):
     if status == 200:
         assert sure(lambda: peer.get(id_of(rows), "/audit"))["min_copies"] >= 3
     assert peer.has(id_of(descriptors(1))) or peer.has(id_of(rows)), "both images are gone"
+    assert peer.catalogue(name="n")
     aim(status == 503 and peer.has(id_of(rows)), "only its record is stored")
     return id_of(rows), ballast, time.monotonic()
 

@@ -135,6 +135,10 @@ bool ends_as_a_picture(const std::string& file_or_url) {
   return has_image_ending(file) || vision::is_ending_of_unread_format(lower_case(file.extension().string()));
 }
 
+std::string site_of(const std::string& url) {
+  return url.substr(0, url.find('/', std::string_view("https://").size()));
+}
+
 // A quote that is not closed takes the rest of its row and the start of a later one into its cell, up to an inch mark
 // or the like. That cell then has a row's worth of separators, and a file's name between them.
 bool has_swallowed_a_row(const Table& table, const CsvRow& row, size_t file_position) {
@@ -143,12 +147,16 @@ bool has_swallowed_a_row(const Table& table, const CsvRow& row, size_t file_posi
     return has_image_ending(part) ||
            (fs::path(file).has_extension() && part.ends_with(fs::path(file).extension().string()));
   };
-  // A URL may have no ending, and a text may have links. So one counts only where it stands as a row's file would.
-  const auto has_url_as_file = [&](const CsvRow& line, size_t first_column) {
-    const bool is_prose = line.has_spaced_separator && !row.has_spaced_separator;
-    const size_t position = file_position - first_column;
-    return is_url(file) && !is_prose && line.cells.size() > std::max<size_t>(position, 1) &&
-           is_url(line.cells[position]);
+  const auto is_url_of_a_picture = [&](const std::string& part) {
+    return is_url(part) && (site_of(part) == site_of(file) || has_image_ending(part.substr(0, part.find('?'))));
+  };
+  // A text may have links, so one counts only where it stands as a row's file would. In the cell's first line, the
+  // text's own separators can have moved it to the right.
+  const auto has_url_as_file = [&](const CsvRow& line, size_t column) {
+    const bool is_first = line.line == 1;
+    const auto places = line.cells | std::views::drop(is_first ? file_position - column : file_position) |
+                        std::views::take(is_first ? line.cells.size() : 1);
+    return is_url(file) && line.cells.size() > 1 && std::ranges::any_of(places, is_url_of_a_picture);
   };
   return std::ranges::any_of(row.cells, [&](const std::string& cell) {
     const auto separators = static_cast<size_t>(std::ranges::count(cell, table.separator));
@@ -158,10 +166,9 @@ bool has_swallowed_a_row(const Table& table, const CsvRow& row, size_t file_posi
     // No file's name is in the rest of a row that has had its file, or in the text that ends with the inch mark.
     const auto column = static_cast<size_t>(&cell - row.cells.data());
     const size_t start = column > file_position ? cell.find('\n') : 0;
-    // The last separator stays, with the space that may follow it.
-    const size_t end = cell.find_last_of({table.separator, '\n'}) + 2;
+    const size_t end = cell.find_last_of({table.separator, '\n'}) + 1;
     return std::ranges::any_of(parse_csv(cell.substr(start, end - start), table.separator), [&](const CsvRow& line) {
-      return std::ranges::any_of(line.cells, names_a_file) || has_url_as_file(line, line.line == 1 ? column : 0);
+      return std::ranges::any_of(line.cells, names_a_file) || has_url_as_file(line, column);
     });
   });
 }
@@ -213,9 +220,6 @@ bool seems_to_complete_a_row(std::span<const CsvRow> table, size_t index, size_t
   const auto file_in = [&](size_t row) {
     return file_position < table[row].cells.size() ? table[row].cells[file_position] : "";
   };
-  const auto site_in = [&](size_t row) {
-    return file_in(row).substr(0, file_in(row).find('/', std::string_view("https://").size()));
-  };
   const size_t width = table.front().cells.size();
   const auto completes = [&](size_t row) {
     return table[row].cells.size() < width && table[index - 1].cells.size() + table[row].cells.size() == width + 1;
@@ -225,8 +229,8 @@ bool seems_to_complete_a_row(std::span<const CsvRow> table, size_t index, size_t
          last + 1 < table.size() && !ends_as_a_picture(file_in(last + 1))) {
     ++last;
   }
-  return completes(last) &&
-         (has_full_rows || ends_as_a_picture(file_in(index - 1)) || site_in(index - 1) != site_in(index));
+  return completes(last) && (has_full_rows || ends_as_a_picture(file_in(index - 1)) ||
+                             site_of(file_in(index - 1)) != site_of(file_in(index)));
 }
 
 // How a manifest may spell a path. The parts that are not UTF-8 may be escaped as in a listing's name, or else come

@@ -61,10 +61,14 @@ bool has_format_of_a_picture(const Json& body) {
 }
 
 bool is_picture(const Json& body) {
+  const std::string format = lower_case(string_of(field(body, {"format"})));
+  if (has_type(body, {"movingimage"}) && format.starts_with("video/")) {
+    return false;
+  }
   const bool has_type_of_a_picture = std::ranges::any_of(each(field(body, {"type", "@type"})), [&](const Json& type) {
     const std::string name = lower_case(string_of(type));
     // A moving image without a format may be an animation.
-    return name.ends_with("image") && (!name.ends_with("movingimage") || string_of(field(body, {"format"})).empty());
+    return name.ends_with("image") && (!name.ends_with("movingimage") || format.empty());
   });
   return type_of(body).empty() || has_type_of_a_picture || (is_url(link_in(body)) && has_format_of_a_picture(body));
 }
