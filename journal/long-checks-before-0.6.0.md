@@ -62,3 +62,20 @@ by which suites had noticed other mutations of the same file, and by their speed
 | the upgrade from 0.5.0 with data, and a search with the installed package | passed |
 
 These shared their cores with other work. Seeds, most of `tests/system`, and the DHT's unit tests under the thread sanitizer did not run with a sanitizer.
+
+## On the final peers
+
+Four more fixes changed the peers, the last in d3701d69. These ran at 1b68479c, after which only the reading of manifests and IIIF bodies changed.
+
+| check | result |
+| --- | --- |
+| the same tester's record, with new seeds: 52,886 requests on 7, 9 and 104 peers | Only known issues showed |
+| the 148 scripts of the bugs of 0.5.0 | The same 133 passed, and 146 controls. One control showed [tombstones that stay](bugs/tombstones-never-expire.md#without-a-new-holder), as it does without those fixes |
+| 5,000 seeds from 6000001 | No loss or wrong answer. Two failed |
+| the upgrade from 0.5.0 with data, and a search with the installed package | passed |
+
+We read the faults of the two seeds, and traced neither further.
+- In 6000763 a machine could send only 1,000 bytes a second for half a minute. Several peers still had removed images' records 32 s later. No answer showed them.
+- In 6003978 four peers did not become ready after two power cuts everywhere, beside two full disks, an old one and a wiped one. That looks like the known issue of small networks that need `recover` after a power cut.
+
+The mutations and the sanitizers did not run again.

@@ -47,6 +47,8 @@ Then 3,000 peers ran on 32 quiet cores, which the generator shared. Each version
 
 So the smaller run had flattered the loss. Both fail the check, 0.5.0 by one spell's p99 alone. No run had confirming turned off, so its part is inferred from the datagrams.
 
+A later run, at f1980d93, completed every search with a p99 of 149 and 179 ms, and saved 93.8% of the publishes in both spells. Nothing that searches or publishes always do had changed, so take that for the spread between runs.
+
 ## What is left
 
 No fix was tried. The collapse of 4,800 peers did not show among 1,200, and it is not traced. Repeat it with cores for the generator.

@@ -7,3 +7,10 @@
 **Begun, and not kept.** A routine comparison took a tombstone only where it deleted a posting. It was never run against the whole suite.
 
 **Test.** `Tombstones.ThatDeleteNothingAreNotSpreadAgain` is expected to fail. It shows one such handing back, and does not wait for days.
+
+## Without a new holder
+
+The control of that script, in which no holder changes, failed in the last checks before 0.6.0. It had passed before, so we suspected the newest changes to the store, and ran it twelve times on each build.
+That guess was wrong. With them and without them, 7 of the 12 runs had one or two of the four stores keep their tombstones after 66 hours. The script fails only if over half of all remain, which was 1 run before and 2 after.
+
+We did not trace it. The days pass there as leaps of the clock, with nothing written in between, so a missed timer is likelier than the exchange above. It is open, and has no test.
