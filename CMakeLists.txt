@@ -12,7 +12,7 @@ set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-designated-field-initializers -gline-tables-only)
-add_compile_definitions(FMT_HEADER_ONLY XXH_INLINE_ALL)
+add_compile_definitions(XXH_INLINE_ALL)
 add_link_options(-fuse-ld=lld)
 
 set(MOSAIC_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined")
@@ -21,6 +21,7 @@ if(MOSAIC_SANITIZE)
   add_link_options(-fsanitize=${MOSAIC_SANITIZE})
 endif()
 
+include(cmake/quick_build.cmake)
 include(cmake/layers.cmake)
 include(cmake/profile.cmake)
 

@@ -5,7 +5,7 @@ JOBS ?= $(shell nproc)
 LIBRARIES := libboost1.81-dev libsodium-dev libgcrypt20-dev libprotobuf-dev nlohmann-json3-dev libcli11-dev libfmt-dev \
   libgtest-dev libgmock-dev libxxhash-dev libvips-dev libopencv-features2d-dev libutf8proc-dev libssl-dev \
   libseccomp-dev libde265-dev libaom-dev libminiupnpc-dev libnatpmp-dev libcurl4-openssl-dev
-BUILD_PACKAGES := clang-19 lld cmake ninja-build pkg-config protobuf-compiler $(LIBRARIES)
+BUILD_PACKAGES := clang-19 lld ccache cmake ninja-build pkg-config protobuf-compiler $(LIBRARIES)
 DEMO_PACKAGES := python3 libvips-tools lomiri-wallpapers-16.04 lomiri-wallpapers-20.04
 DEB_PACKAGES := dpkg-dev file
 # miniupnpd-nftables has the program alone. The package miniupnpd would add a service.

@@ -4,6 +4,7 @@ find_library(NATPMP_ARCHIVE libnatpmp.a REQUIRED)
 set(OPENSSL_USE_STATIC_LIBS TRUE)
 find_package(OpenSSL 3 REQUIRED)
 target_link_libraries(mosaic_app PUBLIC ${UTF8PROC_ARCHIVE} ${MINIUPNPC_ARCHIVE} ${NATPMP_ARCHIVE} OpenSSL::SSL)
+target_precompile_headers(mosaic_app PRIVATE <nlohmann/json.hpp>)
 # Only its headers: see libcurl.h.
 find_package(CURL 7.88 REQUIRED)
 target_include_directories(mosaic_app SYSTEM PRIVATE ${CURL_INCLUDE_DIRS})

@@ -9,6 +9,7 @@ foreach(layer runtime transport dht vision storage index search members app tool
     add_executable(${layer}_tests ${sources})
     target_include_directories(${layer}_tests PRIVATE ${CMAKE_SOURCE_DIR})
     target_link_libraries(${layer}_tests PRIVATE mosaic_${layer} GTest::gtest_main)
+    mosaic_precompile(${layer}_tests <gtest/gtest.h>)
     gtest_discover_tests(${layer}_tests TEST_PREFIX ${layer}_ DISCOVERY_MODE PRE_TEST NO_PRETTY_VALUES)
   endif()
 endforeach()
