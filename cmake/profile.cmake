@@ -12,7 +12,7 @@ elseif(MOSAIC_PROFILE STREQUAL use)
   # Under a name that changes with it, so that a new profile rebuilds everything.
   file(SHA1 ${CMAKE_CURRENT_LIST_DIR}/mosaic.profdata digest)
   configure_file(${CMAKE_CURRENT_LIST_DIR}/mosaic.profdata ${digest}.profdata COPYONLY)
-  list(APPEND profile_options -fprofile-use=${CMAKE_BINARY_DIR}/${digest}.profdata -Wno-backend-plugin
+  list(APPEND profile_options -fprofile-use=${digest}.profdata -Wno-backend-plugin
                               -ffunction-sections -fdata-sections)
   if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
     list(APPEND profile_options -fsplit-machine-functions)
