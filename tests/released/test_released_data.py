@@ -32,7 +32,7 @@ def released_network(archive, tmp_path):
         mosaic("cluster", "down", "--dir", tmp_path, check=False)
 
 
-@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0", "0.4.0", "9d7d5af", "96fc6b6", "f5658c8b"])
+@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0", "0.4.0", "9d7d5af", "96fc6b6", "f5658c8b", "ad6085a2"])
 def network(request, tmp_path):
     with released_network(Path(__file__).with_name(f"{request.param}.tar.xz"), tmp_path) as network:
         yield network
