@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <ranges>
 
 #include "members/key_transfer.h"
@@ -20,6 +21,7 @@ constexpr Duration kLongestComparison = 30s;
 constexpr Duration kGapBetweenGrants = 2ms;
 constexpr Duration kGrantsSavedUp = 1s;
 constexpr Duration kWarningInterval = 10min;
+constexpr Duration kLongestPauseBeforeSeeking = 30s;
 
 }  // namespace
 
@@ -59,6 +61,9 @@ Task<std::optional<Fetched>> Exchange::fetch(Address peer, bool is_silent) {
   const std::optional<Fetched> fetched = co_await fetch_orders(&lobby_, &papers_, peer, is_silent, sources_);
   if (fetched) {
     warn_of(peer, *fetched);
+    if (fetched->doubt == Fetched::Doubt::first_stewards) {
+      seek_vouchers_soon();
+    }
   }
   if (!fetched || fetched->doubt != Fetched::Doubt::none) {
     co_return std::nullopt;
@@ -77,6 +82,19 @@ Task<std::optional<Fetched>> Exchange::fetch(Address peer, bool is_silent) {
     sources_->note_caught_up();
   }
   co_return fetched;
+}
+
+// In a large network a peer does not meet those whose word counts by chance, so it asks them.
+void Exchange::seek_vouchers_soon() {
+  if (seeking_.pending()) {
+    return;
+  }
+  pause_before_seeking_ = std::clamp(2 * pause_before_seeking_, kGapAfterFutile, kLongestPauseBeforeSeeking);
+  seeking_.set(clock_.now() + lobby_.runtime.random.jitter(pause_before_seeking_), [this] {
+    if (sources_ != nullptr && !papers_.ledger().has_stewards()) {
+      std::ranges::for_each(sources_->possible_vouchers(), std::bind_front(&Exchange::compare_with, this));
+    }
+  });
 }
 
 void Exchange::warn_of(Address peer, const Fetched& fetched) {

@@ -45,6 +45,7 @@ class Exchange {
   Task<> compare(Address peer, bool is_silent);
   // Orders and key. Nothing unless that peer has answered and is believed.
   Task<std::optional<Fetched>> fetch(Address peer, bool is_silent);
+  void seek_vouchers_soon();
   void warn_of(Address peer, const Fetched& fetched);
   void answer_orders(const transport::Request& request);
   void answer_key(const transport::Request& request);
@@ -69,6 +70,8 @@ class Exchange {
   Time grants_paid_at_ = Time::min();
   Time next_warning_ = Time::min();
   std::map<Address, Comparison> comparisons_;
+  Duration pause_before_seeking_{};
+  Timer seeking_{clock_};
 };
 
 }  // namespace mosaic::members

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "dht/consensus/lineage.h"
 #include "dht/dht.h"
 #include "dht/directory/directory.h"
@@ -13,6 +15,8 @@ namespace {
 constexpr Duration kPoll = 100ms;
 // Peers of version 0.5.0 name no lineage, and there may be no others.
 constexpr Duration kLongestAstray = 1min;
+// At a founding, most peers of the network may ask at once.
+constexpr ptrdiff_t kRememberedAskedAtOnce = 8;
 
 // These two kinds end whatever they do not list, and their drafts knew only their own side.
 bool may_come_along(const wire::Order& order, const Ledger& ledger) {
@@ -141,6 +145,18 @@ bool Sources::believes(const Order& first, Address voucher) {
   return is_contact(voucher) || do_most_vouch_for(first.id());
 }
 
+std::vector<Address> Sources::possible_vouchers() {
+  std::vector<Address> unheard;
+  for (const dht::PeerInfo& peer : dht_.directory().remembered_peers()) {
+    if (!vouchers_.contains(peer.address)) {
+      unheard.push_back(peer.address);
+    }
+  }
+  std::vector<Address> chosen = contacts_;
+  std::ranges::sample(unheard, std::back_inserter(chosen), kRememberedAskedAtOnce, runtime_.random);
+  return chosen;
+}
+
 // A peer that lacks the traffic key knows only those that it remembers.
 bool Sources::do_most_vouch_for(const OrderId& first) const {
   const dht::Directory& directory = dht_.directory();
@@ -152,7 +168,10 @@ bool Sources::do_most_vouch_for(const OrderId& first) const {
                                      }) >
            std::ssize(peers);
   };
-  return are_most(directory.remembered_peers()) || are_most(directory.peers_near({}, directory.peer_count()));
+  // Copying a large directory takes milliseconds, and this runs for most replies that a peer without stewards gets.
+  const size_t listed = directory.peer_count();
+  return are_most(directory.remembered_peers()) ||
+         (2 * vouchers_.size() > listed && are_most(directory.peers_near({}, listed)));
 }
 
 }  // namespace mosaic::members

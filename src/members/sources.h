@@ -37,6 +37,8 @@ class Sources {
   bool may_begin_with(const Order& first) const;
   // and whether to take it, now that the peer at `voucher` has shown it.
   bool believes(const Order& first, Address voucher);
+  // A few of the peers whose word would count towards that.
+  std::vector<Address> possible_vouchers();
 
  private:
   Task<> await_joining();

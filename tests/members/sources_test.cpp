@@ -57,6 +57,53 @@ TEST_F(FirstStewards, WithoutThePeersOfTheInviteMostOperatorsDecide) {
   EXPECT_EQ(followers_of(steward), 5);
 }
 
+// Too many for a peer to meet most of them, or its contact, by chance.
+class FirstStewardsOfALargeNetwork : public FirstStewards {
+ protected:
+  static constexpr size_t kPeers = 240;
+
+  // It is away while the stewards are named, and its invite names only `contact`.
+  Peer& returns_with_a_contact(Address contact) {
+    found_without_any(kPeers);
+    Peer& late = peers.back();
+    cut_power(late);
+    EXPECT_EQ(name_at(peers[0], steward), "");
+    late.contacts = {contact};
+    start(late);
+    return late;
+  }
+  void expect_all_to_obey() {
+    give(peers[0], signed_by(blocking(peers[0].ledger(), {{.tail = 1}}), {steward}));
+    world.run_for(10s);
+    const uint64_t digest = peers[0].ledger().digest();
+    EXPECT_EQ(std::ranges::count(peers, digest, [](const Peer& peer) { return peer.ledger().digest(); }), kPeers);
+  }
+};
+
+TEST_F(FirstStewardsOfALargeNetwork, ReachPeersWhoseContactsHadNoneWhenTheyJoined) {
+  for (size_t number = 0; number < kPeers; ++number) {
+    add();
+  }
+  for (size_t number = 1; number < kPeers; ++number) {
+    peers[number].contacts = {peers[(number - 1) / 40].host.address()};
+    start(peers[number]);
+  }
+  world.run_for(5s);
+  peers[0].credentials.first_order = first_order(root_key_of(kSecret), steward).bytes();
+  start(peers[0], kPeers);
+  EXPECT_EQ(followers_of(steward), kPeers);
+  settle();
+  expect_all_to_obey();
+}
+
+TEST_F(FirstStewardsOfALargeNetwork, ReachAPeerWhoseContactsAreGone) {
+  const Address nobody = world.add_host().address();
+  const Peer& late = returns_with_a_contact(nobody);
+  world.run_for(1min);
+  EXPECT_TRUE(late.ledger().has_stewards());
+  expect_all_to_obey();
+}
+
 class PartedLineages : public Community {
  protected:
   static constexpr size_t kLive = 7;
