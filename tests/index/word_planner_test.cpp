@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "dht/config.h"
 #include "tests/index/clusters.h"
 #include "tests/index/index_network.h"
@@ -196,6 +198,40 @@ TEST(WordPlanner, AWordThatSwampsItsTeamSplitsWidelyBeforeTheSmoothedRatesShowIt
   EXPECT_GE(split->fanout(), 16);
   network.settle();
   network.expect_stored_exactly();
+}
+
+TEST(WordPlanner, InALargeNetworkOnlyReadsThatHurtSplitAWordOrMoveARange) {
+  IndexNetwork network(8, 500, {});
+  Random& random = network.world.random();
+  const std::vector<vision::Code> centres = random_codes(64, random);
+  network.begin_proposal(0, {Plan::split(kFirstWord, vision::Centres(centres), Cause::imported, 0)});
+  network.settle();
+  network.publish(cluster(centres[0], 2000, random), 200);
+  network.world.run_for(1min);
+  const auto hot = [&] { return code_near(centres[0], random); };
+  const auto at_each_peer = [&](auto figure) {
+    std::vector<uint64_t> figures;
+    for (const size_t number : network.running()) {
+      figures.push_back(figure(network.peer(number)));
+    }
+    return figures;
+  };
+  const auto epochs = [](IndexPeer& peer) { return peer.dht.status().epochs_decided; };
+  const auto lookups = [](IndexPeer& peer) { return peer.store.totals().lookups; };
+
+  // Its holders have a hundred times the mean peer's lookups, which is 100 a second.
+  const std::vector<uint64_t> epochs_before = at_each_peer(epochs);
+  search_for(network, 1min, hot, 200ms);
+  EXPECT_EQ(status_of(network).words, centres.size());
+  EXPECT_EQ(at_each_peer(epochs), epochs_before);
+
+  // Up to 2,000 a second.
+  search_for(network, 10s, hot, 10ms);
+  std::vector<uint64_t> served = at_each_peer(lookups);
+  search_for(network, 5s, hot, 10ms);
+  std::ranges::transform(at_each_peer(lookups), served, served.begin(), std::minus());
+  EXPECT_GT(std::reduce(served.begin(), served.end()) / 5, 4 * 1000);
+  EXPECT_LE(std::ranges::max(served) / 5, 250);
 }
 
 TEST(WordPlanner, ATeamWithTwoListsThatNoOtherHasRoomForSplitsOne) {

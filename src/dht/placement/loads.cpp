@@ -6,6 +6,7 @@
 
 #include "dht/common_wire.h"
 #include "dht/gather.h"
+#include "dht/placement/harmless_reads.h"
 #include "dht/placement/shape.h"
 
 namespace mosaic::dht {
@@ -74,8 +75,9 @@ Load Loads::of(const Replica& replica) const {
 }
 
 double Loads::typical_reads() const {
-  const auto peers = static_cast<double>(std::max<size_t>(context_.directory.peer_count(), 1));
-  return std::max({mean_.reads_per_second, kLeastInNetwork.reads_per_second / peers, kLeastAtPeer.reads_per_second});
+  const size_t peers = std::max<size_t>(context_.directory.peer_count(), 1);
+  return std::max({mean_.reads_per_second, kLeastInNetwork.reads_per_second / static_cast<double>(peers),
+                   kLeastAtPeer.reads_per_second, harmless_reads_per_second(peers)});
 }
 
 Share Loads::share(Load load, double ranges) const {

@@ -6,6 +6,7 @@
 
 #include "dht/config.h"
 #include "dht/directory/directory.h"
+#include "dht/placement/harmless_reads.h"
 #include "storage/run.h"
 
 namespace mosaic::index {
@@ -134,7 +135,7 @@ Task<> WordPlanner::rest(bool busy) {
   Timer timer(runtime_.clock);
   timer.set_loosely(runtime_.clock.now() + runtime_.random.jitter(busy ? kBusyPeriod : kIdlePeriod),
                     busy ? 0s : kSlackOfChores, [&over] { over.set(); });
-  const double swamping = kSwampedShare * tools_.dht.mean_load().reads_per_second;
+  const double swamping = kSwampedShare * typical_reads();
   tools_.traffic.watch_for_surge(static_cast<uint64_t>(swamping * (kIdlePeriod / 1s)), over);
   co_await over.future();
 }
@@ -241,9 +242,12 @@ Task<> WordPlanner::divide(storage::ListSummary list) {
   }
 }
 
-double WordPlanner::share_of(double reads_per_second) const {
-  return reads_per_second / std::max(tools_.dht.mean_load().reads_per_second, kLeastMeanReads);
+double WordPlanner::typical_reads() const {
+  return std::max({tools_.dht.mean_load().reads_per_second, kLeastMeanReads,
+                   dht::harmless_reads_per_second(tools_.dht.directory().peer_count())});
 }
+
+double WordPlanner::share_of(double reads_per_second) const { return reads_per_second / typical_reads(); }
 
 double WordPlanner::reads_share_at(Word word) const {
   const TrafficMeter::Traffic& traffic = tools_.traffic.words().at(word);

@@ -48,7 +48,9 @@ class WordPlanner {
   // Splits or stripes the word, together with a neighbour if their border is crowded.
   Task<> divide(storage::ListSummary list);
   Task<> divide_hot_words();
-  // As a multiple of the mean peer's.
+  // The mean peer's, or the rate that is harmless in a network of this size.
+  double typical_reads() const;
+  // As a multiple of those.
   double share_of(double reads_per_second) const;
   // The share of the word's holders. Their smoothed rates take seconds to show a surge, so that counts by itself.
   double reads_share_at(Word word) const;
