@@ -14,6 +14,7 @@
 #include "dht/release.h"
 #include "dht/store.h"
 #include "runtime/runtime.h"
+#include "runtime/stopwatch.h"
 #include "transport/rpc.h"
 
 namespace mosaic::dht {
@@ -73,6 +74,8 @@ struct WriteOptions {
   bool past_guards = false;
   // Asked before each try. Once it is false, the write ends as at its deadline.
   std::function<bool()> is_wanted = nullptr;
+  // Notes when the shares end that go through hubs.
+  Stopwatch stopwatch{};
 };
 
 struct Refusal {

@@ -3,12 +3,6 @@
 #include "transport/cipher.h"
 
 namespace mosaic::members {
-namespace {
-
-// No wire version gets that high.
-constexpr char kLobbyMark = 0x7e;
-
-}  // namespace
 
 bool LobbyPort::take(Address from, std::string_view datagram) const {
   if (!datagram.starts_with(kLobbyMark)) {

@@ -4,7 +4,10 @@
 
 namespace mosaic::members {
 
-// The lobby's share of a peer's port. Its datagrams have another first byte.
+// The first byte of the lobby's datagrams. No wire version gets that high.
+inline constexpr char kLobbyMark = 0x7e;
+
+// The lobby's share of a peer's port.
 class LobbyPort final : public Network {
  public:
   explicit LobbyPort(Network& port) : port_(port) {}

@@ -33,6 +33,8 @@ struct Site {
   std::function<void()> stop;
   // Notes on disk that the peer has left, so that a restart does not undo it.
   std::function<void()> note_leaving;
+  // At the peer's port, by their first byte.
+  std::span<const uint64_t> datagrams_sent;
   RequestTimes request_times{};
   // The vocabulary's file, while anyone is being sent it, and that vocabulary's digest.
   std::weak_ptr<const std::string> exported_words{};

@@ -9,8 +9,6 @@ namespace mosaic::app {
 
 namespace {
 
-// Stands before each datagram of a knock. No wire version gets that high.
-constexpr char kKnockMark = 0x7f;
 constexpr size_t kMostCallers = 8;
 
 }  // namespace

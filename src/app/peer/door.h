@@ -8,6 +8,9 @@
 
 namespace mosaic::app {
 
+// Stands before each datagram of a knock. No wire version gets that high.
+inline constexpr char kKnockMark = 0x7f;
+
 // Shares a port between a node and the knocks that test it. It begins shut, and while it is, the node neither sends nor
 // receives there. So nobody lists the peer, and its router learns of no host to let in.
 class Door {

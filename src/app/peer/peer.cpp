@@ -433,7 +433,8 @@ std::optional<NextRun> run_once(PeerSettings settings, bool stands_by, Router& r
       runtime.log.warn(fmt::format("{}. Delete the data folder, or a restart will join again", error.what()));
     }
   };
-  Api api({runtime, node, duties, probes, health, images, options, !settings.no_thumbnails, end, note_leaving},
+  Api api({runtime, node, duties, probes, health, images, options, !settings.no_thumbnails, end, note_leaving,
+           process.datagrams_sent()},
           std::move(access));
   PublicApi public_api(api, runtime.clock, std::move(origins));
   TaskScope tasks;

@@ -133,7 +133,22 @@ void ReadRun::end(uint32_t read, std::optional<std::string_view> answer) {
   reads_[read].ended = true;
   --open_reads_;
   context_.counters.failed_reads += answer ? 0 : 1;
+  if (read < timed_reads_ && stopwatch_.note_parts(++timed_reads_ended_, timed_reads_)) {
+    count_as_last(read);
+  }
   on_answer_(reads_[read].tag, answer);
+}
+
+void ReadRun::count_as_last(uint32_t read) {
+  constexpr size_t kMostMachines = 256;
+  const auto first = std::ranges::find_if(attempts_, [&](const Attempt& attempt) {
+    return attempt.holder && std::ranges::count(reads_of(attempt), read) > 0;
+  });
+  std::map<uint32_t, uint64_t>& counts = context_.counters.last_reads_by_machine;
+  if (const std::optional<PeerInfo> holder = first != attempts_.end() ? first->holder : std::nullopt;
+      holder && (counts.size() < kMostMachines || counts.contains(holder->machine))) {
+    ++counts[holder->machine];
+  }
 }
 
 void ReadRun::advance() {
@@ -316,6 +331,9 @@ void ReadRun::dispatch() {
     const SendTogether together(context_.network);
     join_proof(std::span(attempts_).subspan(first_new));
     send_all(remote);
+  }
+  if (stopwatch_.note("sent")) {
+    timed_reads_ = reads_.size();
   }
   for (const uint32_t read : batch) {
     if (std::exchange(reads_[read].goes_twice, false) && attempts_[reads_[read].attempt].holder) {

@@ -58,6 +58,7 @@ class ReadRun : public std::enable_shared_from_this<ReadRun> {
   void renew_proof();
   void when_nearly_done(std::function<void()> callback) { nearly_done_ = std::move(callback); }
   void when_late(std::function<void()> callback) { on_late_ = std::move(callback); }
+  void time_with(Stopwatch stopwatch) { stopwatch_ = std::move(stopwatch); }
   Future<> finish();
 
  private:
@@ -142,6 +143,7 @@ class ReadRun : public std::enable_shared_from_this<ReadRun> {
   void on_timer();
   void move_on(uint32_t attempt);
   void end(uint32_t read, std::optional<std::string_view> answer);
+  void count_as_last(uint32_t read);
 
   ReadContext& context_;
   const std::shared_ptr<ProofRun> proof_;
@@ -165,6 +167,10 @@ class ReadRun : public std::enable_shared_from_this<ReadRun> {
   // The median round trip of the last volley, and the holder that took it.
   std::optional<std::pair<PeerInfo, Duration>> usual_time_;
   size_t open_reads_ = 0;
+  Stopwatch stopwatch_;
+  // The reads that travelled first, if they are timed.
+  size_t timed_reads_ = 0;
+  size_t timed_reads_ended_ = 0;
   // Whether `advance` is sure to run soon.
   bool will_advance_ = false;
   std::optional<Promise<>> finished_;

@@ -114,6 +114,8 @@ void ReadSession::when_nearly_done(std::function<void()> callback) { run_->when_
 
 void ReadSession::when_late(std::function<void()> callback) { run_->when_late(std::move(callback)); }
 
+void ReadSession::time_with(Stopwatch stopwatch) { run_->time_with(std::move(stopwatch)); }
+
 Future<> ReadSession::finish() { return run_->finish(); }
 
 }  // namespace mosaic::dht

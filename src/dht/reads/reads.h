@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -14,6 +15,7 @@
 #include "dht/peer_info.h"
 #include "dht/replica_view.h"
 #include "runtime/runtime.h"
+#include "runtime/stopwatch.h"
 #include "transport/rpc.h"
 
 namespace mosaic::dht {
@@ -81,6 +83,8 @@ struct ReadCounters {
   // Those in which any answer waited for voters, at once or afterwards.
   uint64_t proofs_with_confirmations = 0;
   uint64_t failed_proofs = 0;
+  // Timed requests, by the machine that their last read had first gone to. Only the first few hundred machines.
+  std::map<uint32_t, uint64_t> last_reads_by_machine;
   // As a holder.
   uint64_t reads_served = 0;
   uint64_t messages_answered_aside = 0;
@@ -134,6 +138,8 @@ class ReadSession {
   void when_nearly_done(std::function<void()> callback);
   // Likewise, but when the first of those reads are sent to other holders.
   void when_late(std::function<void()> callback);
+  // Notes when the reads that travel first have been "sent", and as they end.
+  void time_with(Stopwatch stopwatch);
   // Ready once every read added so far, or meanwhile, has ended. The session can then be used again.
   Future<> finish();
 

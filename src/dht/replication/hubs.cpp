@@ -59,6 +59,12 @@ Task<> then_set(Task<WriteResult> write, Promise<> over) {
   over.set();
 }
 
+Task<WriteResult> then_note(Task<WriteResult> share, const Stopwatch* stopwatch, size_t* ended, size_t shares) {
+  WriteResult result = co_await share;
+  stopwatch->note_parts(++*ended, shares);
+  co_return result;
+}
+
 }  // namespace
 
 // One request to this hub.
@@ -122,9 +128,11 @@ Task<WriteResult> Hubs::write(Batch batch, WriteOptions options) {
     shares[static_cast<uint64_t>(first_holder) % schedule.zones].add(entry);
   }
   batch = {};
+  size_t ended = 0;
   std::vector<Task<WriteResult>> writes;
   for (auto& [zone, share] : shares) {
-    writes.push_back(write_share(zone, std::move(share), options));
+    writes.push_back(
+        then_note(write_share(zone, std::move(share), options), &options.stopwatch, &ended, shares.size()));
   }
   WriteResult whole{.status = WriteResult::Status::saved};
   for (WriteResult& part : co_await when_all(context_.clock(), std::move(writes))) {

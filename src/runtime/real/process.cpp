@@ -117,6 +117,8 @@ Runtime& Process::runtime() { return parts_->runtime; }
 
 Address Process::address() const { return parts_->socket.address(); }
 
+std::span<const uint64_t> Process::datagrams_sent() const { return parts_->socket.datagrams_sent(); }
+
 boost::asio::io_context& Process::io() { return parts_->loop.io(); }
 
 void Process::run() { parts_->loop.run(); }

@@ -32,6 +32,8 @@ class Process {
   Runtime& runtime();
   // The address bound, which tells the port if `listen` gave 0.
   Address address() const;
+  // At that address, by their first byte.
+  std::span<const uint64_t> datagrams_sent() const;
   // For other sockets and signals on the same thread. Its handlers may use the runtime. Do not run it yourself.
   boost::asio::io_context& io();
 

@@ -168,6 +168,9 @@ void UdpSocket::send(Address to, std::string_view datagrams) {
       doze();
     }
   }
+  for (size_t start = 0; start < datagrams.size(); start += kMaxDatagramBytes) {
+    ++datagrams_sent_[static_cast<uint8_t>(datagrams[start])];
+  }
   for (size_t start = 0; start < datagrams.size(); start += max_packet_bytes_) {
     const std::string_view bytes = datagrams.substr(start, max_packet_bytes_);
     const Packet packet{to, source_for(to), bytes.size()};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <boost/asio/ip/udp.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
@@ -39,6 +40,8 @@ class UdpSocket final : public Network {
 
   Address address() const;
   size_t receive_buffer_bytes() const;
+  // By their first byte, which tells the protocols of one port apart.
+  const std::array<uint64_t, 256>& datagrams_sent() const { return datagrams_sent_; }
 
  private:
   // Datagrams to one address, which the kernel cuts apart.
@@ -81,6 +84,7 @@ class UdpSocket final : public Network {
   // By packed address, in network byte order.
   boost::unordered_flat_map<uint64_t, uint32_t> sources_;
   const Helper helper_;
+  std::array<uint64_t, 256> datagrams_sent_{};
   int holds_ = 0;
   // More has been sent under the present holds than one system call takes.
   bool is_fanning_out_ = false;
