@@ -4,14 +4,20 @@
 #include <array>
 #include <ctime>
 #include <fstream>
+#include <map>
+#include <numeric>
 
 #include "app/http/json.h"
 #include "app/http/routes.h"
+#include "app/peer/door.h"
 #include "app/version.h"
 #include "dht/directory/directory.h"
 #include "dht/reads/reads.h"
+#include "members/lobby_port.h"
+#include "runtime/stopwatch.h"
 #include "search/hex.h"
 #include "search/records/repair_steps.h"
+#include "transport/cipher.h"
 
 namespace mosaic::app {
 
@@ -156,6 +162,56 @@ void add_request_metrics(Metrics& metrics, const RequestTimes& requests) {
   }
 }
 
+void add_phase_metrics(Metrics& metrics, std::string_view name, const PhaseTimes& times) {
+  metrics.declare(name, "By when each phase ended: within that many seconds of the arrival, and not a fifth sooner.");
+  for (const auto& [phase, counts] : times.by_phase()) {
+    for (const auto& [bucket, count] : counts) {
+      const double bound = PhaseTimes::bound_in_seconds(bucket);
+      metrics.add_sample(name, fmt::format(R"(phase="{}",seconds="{:.3g}")", phase, bound), count);
+    }
+  }
+}
+
+void add_last_read_metrics(Metrics& metrics, dht::Dht& dht) {
+  const auto label_of = [](uint32_t machine) { return fmt::format(R"(machine="{:08x}")", machine); };
+  metrics.declare("mosaic_machine_info", "The hash of this peer's machine.");
+  metrics.add_sample("mosaic_machine_info", label_of(dht.self().machine), 1);
+  metrics.declare("mosaic_last_lookups_total", "Searches, by the machine that their last lookup had first gone to.");
+  for (const auto& [machine, count] : dht.reads().counters().last_reads_by_machine) {
+    metrics.add_sample("mosaic_last_lookups_total", label_of(machine), count);
+  }
+}
+
+// Nothing for the node's calls, which are counted by their method.
+std::optional<std::string_view> kind_of_datagram(size_t first_byte) {
+  if (first_byte == transport::kWireVersion || (first_byte & kPatientBit) != 0) {
+    return std::nullopt;
+  }
+  return first_byte == members::kLobbyMark ? "lobby" : first_byte == kKnockMark ? "knock" : "version";
+}
+
+void add_datagram_metrics(Metrics& metrics, const transport::Counters& rpc, std::span<const uint64_t> at_port) {
+  metrics.declare("mosaic_method_datagrams_sent_total", "By the number of the call's method.");
+  for (const auto& [method, count] : rpc.datagrams_by_method) {
+    metrics.add_sample("mosaic_method_datagrams_sent_total", fmt::format(R"(method="{}")", method), count);
+  }
+  std::map<std::string_view, uint64_t> others;
+  for (size_t first_byte = 0; first_byte < at_port.size(); ++first_byte) {
+    if (const std::optional<std::string_view> kind = kind_of_datagram(first_byte)) {
+      others[*kind] += at_port[first_byte];
+    }
+  }
+  uint64_t all = total(rpc.sent).datagrams;
+  metrics.declare("mosaic_other_datagrams_sent_total", "For orders and keys, tests of a port, and other versions.");
+  for (const auto& [kind, count] : others) {
+    metrics.add_sample("mosaic_other_datagrams_sent_total", fmt::format(R"(kind="{}")", kind), count);
+    all += count;
+  }
+  metrics.add("mosaic_datagrams_sent_total", "To other peers, of all methods and other kinds.", all);
+  metrics.add("mosaic_port_datagrams_sent_total", "As the peer's socket counts them.",
+              std::reduce(at_port.begin(), at_port.end()));
+}
+
 void add_network_metrics(Metrics& metrics, search::Node& node) {
   const dht::Status status = node.dht().status();
   metrics.add("mosaic_ready", "1 once this peer has caught up.", status.ready ? 1 : 0);
@@ -192,17 +248,12 @@ void add_network_metrics(Metrics& metrics, search::Node& node) {
               reads.messages_answered_aside);
 
   const transport::Counters& rpc = node.rpc().counters();
-  metrics.add("mosaic_datagrams_sent_total", "To other peers.", total(rpc.sent).datagrams);
   metrics.add("mosaic_bytes_sent_total", "To other peers.", total(rpc.sent).bytes);
   metrics.add("mosaic_datagrams_received_total", "From other peers.", total(rpc.received).datagrams);
   metrics.add("mosaic_bytes_received_total", "From other peers.", total(rpc.received).bytes);
   metrics.add_by_class("mosaic_class_datagrams_sent_total", "By purpose.",
                        [&](size_t i) { return rpc.sent.at(i).datagrams; });
   metrics.add_by_class("mosaic_class_bytes_sent_total", "By purpose.", [&](size_t i) { return rpc.sent.at(i).bytes; });
-  metrics.declare("mosaic_method_datagrams_sent_total", "By the number of the call's method.");
-  for (const auto& [method, count] : rpc.datagrams_by_method) {
-    metrics.add_sample("mosaic_method_datagrams_sent_total", fmt::format(R"(method="{}")", method), count);
-  }
   metrics.add_by_class("mosaic_requests_dropped_total", "Other peers' requests given up under load.",
                        [&](size_t i) { return rpc.requests_dropped.at(i); });
   metrics.add("mosaic_datagrams_resent_total", "Sent again after a loss or a silence.", rpc.datagrams_resent);
@@ -317,6 +368,10 @@ Reply get_metrics(Call call) {
   add_health_metrics(metrics, call.site.health.assess());
   add_request_metrics(metrics, call.site.request_times);
   add_network_metrics(metrics, call.site.node);
+  add_datagram_metrics(metrics, call.site.node.rpc().counters(), call.site.datagrams_sent);
+  add_phase_metrics(metrics, "mosaic_search_phases_total", call.site.node.searcher().phase_times());
+  add_phase_metrics(metrics, "mosaic_publish_phases_total", call.site.node.publisher().phase_times());
+  add_last_read_metrics(metrics, call.site.node.dht());
   add_index_metrics(metrics, call.site.node);
   co_return HttpResponse{.media_type = "text/plain; version=0.0.4; charset=utf-8", .body = metrics.text()};
 }

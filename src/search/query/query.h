@@ -10,6 +10,7 @@
 
 #include "dht/reads/read_proof.h"
 #include "runtime/clock.h"
+#include "runtime/stopwatch.h"
 #include "search/blocks.h"
 #include "search/records/record.h"
 #include "vision/features.h"
@@ -40,6 +41,8 @@ struct SearchOptions {
   std::optional<PublisherId> exclude_publisher;
   // Left out likewise. The searcher fills it in.
   const Blocks* blocks = nullptr;
+  // This too.
+  Stopwatch stopwatch{};
 
   void drop_excluded_listings(Record& record) const {
     if (blocks != nullptr) {

@@ -162,6 +162,7 @@ Crowd SearchRun::crowd() const {
 
 Task<> SearchRun::run(Round round, Time deadline) {
   flight_ = std::make_unique<Flight>(*this, deadline);
+  flight_->session.time_with(options_.stopwatch);
   if (!round.lookups.empty()) {
     flight_->session.when_nearly_done([this] { send_ahead(); });
     flight_->session.when_late([this] { send_ahead(); });

@@ -93,17 +93,20 @@ Task<Outcome<SearchAnswer>> Searcher::search(Query query) {
     co_return std::move(*failure);
   }
   query.options.blocks = blocks_;
+  const Stopwatch& stopwatch = query.options.stopwatch = Stopwatch(runtime_.clock, phase_times_);
   const Time deadline = runtime_.clock.now() + query.options.time_limit;
   dht::Ticket ticket = co_await admission_.admit_search(deadline, query.client_share);
   if (!ticket) {
     co_return refusal(ticket);
   }
+  stopwatch.note("admitted");
   if (!query.proof) {
     query.proof = std::make_shared<dht::ReadProof>(reads_);
   }
   Attempt attempt{
       .options = query.options, .deadline = deadline, .client_share = query.client_share, .proof = query.proof.get()};
   Outcome<SearchAnswer> answer = co_await search_all(&query, &attempt, std::move(ticket));
+  stopwatch.note("compared");
   if (const Time last_moment = deadline - kTimeToAnswer; !co_await query.proof->holds(last_moment)) {
     if (runtime_.clock.now() >= last_moment) {
       co_return Failure{.kind = Failure::Kind::busy,
@@ -119,6 +122,7 @@ Task<Outcome<SearchAnswer>> Searcher::search(Query query) {
     attempt.leftovers.clear();
     answer = co_await search_all(&query, &attempt, std::move(second));
   }
+  stopwatch.note("answered");
   for (Leftovers& leftovers : attempt.leftovers) {
     if (erasures_.size() < kMaxErasures) {
       erasures_.spawn(erase(std::move(leftovers)));
@@ -204,6 +208,7 @@ Task<Outcome<SearchAnswer>> Searcher::search_one(std::variant<vision::Features, 
     co_return prepared.failure();
   }
   pack_by_team(prepared->plan, [&routes = directory_.routes()](index::Word word) { return team_of(word, routes); });
+  attempt->options.stopwatch.note("planned");
 
   SearchRun run(runtime_, reads_, index_, std::move(*prepared), attempt->options, attempt->proof);
   Outcome<SearchAnswer> answer = co_await run.answer(deadline);

@@ -33,6 +33,7 @@ class Searcher {
 
   // By all searches so far, besides each one's own record.
   uint64_t candidates_read() const { return candidates_read_; }
+  const PhaseTimes& phase_times() const { return phase_times_; }
 
  private:
   // What the searches by a picture and by its views share.
@@ -55,6 +56,7 @@ class Searcher {
   RecordReader& records_;
   const Blocks* blocks_;
   uint64_t candidates_read_ = 0;
+  PhaseTimes phase_times_;
   TaskScope erasures_;
 };
 

@@ -23,6 +23,7 @@ struct PublishJob {
   Purpose purpose;
   WriteLimit limit;
   dht::Ticket ticket;
+  Stopwatch stopwatch{};
   // The record's geometry was copied from the stored one.
   bool keeps_geometry = false;
   // As in NewListing.

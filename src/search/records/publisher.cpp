@@ -166,10 +166,12 @@ Task<Outcome<Published>> Publisher::draft_and_save(vision::Features features, Pu
   if (std::optional<Failure> failure = check_limits(features, job.edit)) {
     co_return *failure;
   }
+  job.stopwatch = Stopwatch(runtime_.clock, phase_times_);
   job.ticket = co_await dht_.admission().admit_write(job.limit.deadline, job.limit.client_share);
   if (!job.ticket) {
     co_return refusal(job.ticket);
   }
+  job.stopwatch.note("admitted");
   Task<std::optional<NewRecord>> drafting =
       runtime_.spare_cores.compute(&runtime_.clock, job.limit.deadline, kDraftTime,
                                    [features = std::move(features), loan = index_.lend_vocabulary()]() mutable {
@@ -183,6 +185,7 @@ Task<Outcome<Published>> Publisher::draft_and_save(vision::Features features, Pu
   if (!drafted) {
     co_return Failure{Failure::Kind::busy, "this peer could not begin the publish in time; try again"};
   }
+  job.stopwatch.note("drafted");
   job.record = std::move(*drafted);
   job.brought_detail = job.record.geometry().detail();
   if (job.edit.unless_removed || job.edit.seen) {
@@ -223,6 +226,7 @@ Task<Outcome<Published>> Publisher::save_all(PublishJob* job) {
     if (job->is_superseded) {
       co_return co_await give_way(job);
     }
+    job->stopwatch.note("record");
     if (!co_await save_postings_and_catalogue_entry(job, *version)) {
       co_return not_saved("the image's postings");
     }
@@ -231,6 +235,7 @@ Task<Outcome<Published>> Publisher::save_all(PublishJob* job) {
       co_return has_hit.failure();
     }
     if (*has_hit) {
+      job->stopwatch.note("answered");
       // Rivals may be waiting for the mark.
       done_marks_.add(job->record.id, layout::Slot::of(id(), job->edit.name), *version,
                       job->turn.claim != dht::Version::none, job->spares_an_outliver() ? "" : job->sent.tombstones);
@@ -262,7 +267,7 @@ Task<bool> Publisher::save_postings_and_catalogue_entry(const PublishJob* job, d
   const Time deadline = job->limit.deadline;
   std::vector<Task<bool>> writes;
   writes.push_back(index_.save(record.id.key, version, postings_of(record.body), record.filing,
-                               {.deadline = deadline, .through_hubs = true}));
+                               {.deadline = deadline, .through_hubs = true, .stopwatch = job->stopwatch}));
   writes.push_back(save(job->catalogue_entry, {.deadline = deadline, .crowded = true, .through_hubs = true}));
   co_return std::ranges::count(co_await when_all(runtime_.clock, std::move(writes)), false) == 0;
 }
@@ -338,6 +343,7 @@ Task<Outcome<dht::Version>> Publisher::save_record(PublishJob* job) {
     if (!version) {
       co_return job->may_be_stored() ? not_saved("the image's record") : version;
     }
+    job->stopwatch.note("version");
     if (job->is_superseded) {
       co_return version;
     }

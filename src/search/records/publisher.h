@@ -38,6 +38,7 @@ class Publisher {
             const PublisherSeed& seed);
 
   const PublisherId& id() const { return key_.id(); }
+  const PhaseTimes& phase_times() const { return phase_times_; }
 
   // Succeeds once the record, every posting and the catalogue's entry are saved.
   Task<Outcome<ImageId>> publish(vision::Features features, ListingEdit edit, WriteLimit limit);
@@ -83,6 +84,7 @@ class Publisher {
   dht::Dht& dht_;
   index::Index& index_;
   RecordReader& records_;
+  PhaseTimes phase_times_;
   PublisherKey key_;
   Names names_;
   ListingWriter writer_;
