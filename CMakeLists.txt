@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(mosaic VERSION 0.6.0 LANGUAGES CXX)
+project(mosaic VERSION 0.7.0 LANGUAGES CXX)
 
 if(NOT CMAKE_SIZEOF_VOID_P EQUAL 8)
   message(FATAL_ERROR "Mosaic needs a 64-bit system: a peer maps its store, of 20 GiB by default, into memory. "

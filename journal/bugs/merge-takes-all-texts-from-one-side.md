@@ -7,10 +7,8 @@
 **Cause.** A listing's texts were signed and ranked as one. `combine` let the later listing stand whole, and could not tell a text that its writer gave from one that was left out or carried along. A new listing also got a fresh `withdrawal_stamp`.
 For the same reason an edit undid the other side's `thumbnail=true`, which we found while fixing this.
 
-**Fix.** At level 2, [each part has its own stamp](../merging-part-by-part.md). A write at level 1 still counts as giving every part.
+**Fix.** At level 2, [each part has its own stamp](../merging-part-by-part.md). A listing that was stored at level 1 still counts as giving every part.
 
 **Cost.** 7 to 27 bytes in each listing and each catalogue entry. A publish that follows a removal of that listing sends its record twice. Searches do nothing more.
 
-**Tests.** `Forks.EditsOfDifferentTextsBothStand`, `APublishWithoutTextsErasesNothingThatOnlyTheOtherSideHas`, and the six after them.
-
-**Expected to fail.** `ForksBeforePartStamps.ASyncOfALostListingErasesNoTextOrWithdrawalThatReturns`, for level 1.
+**Tests.** `Forks.EditsOfDifferentTextsBothStand`, `APublishWithoutTextsErasesNothingThatOnlyTheOtherSideHas`, and the five after them, and `Recovered.ASyncOfALostListingErasesNoTextOrWithdrawalThatReturns`.

@@ -9,14 +9,14 @@ namespace mosaic::dht {
 
 using transport::Level;
 
-// That of a network which has never opened another.
-inline constexpr Level kFirstLevel = 1;
+// The first of this wire version. Peers of earlier levels cannot be heard, so their folders start here too.
+inline constexpr Level kFirstLevel = 3;
 
 // A version of Mosaic. The default levels are those of these sources, and docs/formats/levels.md says when they change.
 struct Release {
   std::string name;
-  Level lowest = 1;
-  Level highest = 2;
+  Level lowest = 3;
+  Level highest = 3;
 };
 
 // Says which version the peer needs instead.

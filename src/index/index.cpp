@@ -56,8 +56,8 @@ SharedVocabulary& Index::shared_vocabulary() { return parts_->vocabulary; }
 
 Task<bool> Index::save(dht::Key image, dht::Version version, const std::vector<storage::PostingValue>& values,
                        const Filing& filing, dht::WriteOptions options) {
-  if (auto delegated = parts_->delegate ? parts_->delegate(image, version, options.deadline) : std::nullopt) {
-    return std::move(*delegated);
+  if (parts_->delegate) {
+    return parts_->delegate(image, version, options.deadline);
   }
   std::vector<RoutedPosting> postings;
   postings.reserve(values.size());

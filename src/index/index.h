@@ -42,8 +42,8 @@ class Index {
   // ignored.
   Task<bool> save(dht::Key image, dht::Version version, const std::vector<storage::PostingValue>& values,
                   const Filing& filing, dht::WriteOptions options);
-  // `save` leaves its work to the task that this returns, if any.
-  using Delegate = std::function<std::optional<Task<bool>>(dht::Key image, dht::Version version, Time deadline)>;
+  // `save` leaves its work to this.
+  using Delegate = std::function<Task<bool>(dht::Key image, dht::Version version, Time deadline)>;
   void save_through(Delegate delegate);
   // Like `save`, but writes the postings' tombstones.
   Task<bool> erase(dht::Key image, dht::Version version, const std::vector<vision::Code>& codes, const Filing& filing,

@@ -8,7 +8,6 @@
 
 namespace mosaic::members {
 
-inline constexpr dht::Level kLevelOfCutClaims = 2;
 inline constexpr char kCutClaimKind = 'X';
 
 // The holders that some warden may have shut out, though its key has yet to arrive.

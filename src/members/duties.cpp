@@ -49,7 +49,6 @@ Duties::Duties(Member& member, Peer peer)
   });
   member.exchange().set_sources(&sources_);
   member.sponsor().before_admitting([this] { return knows_all_orders(); }, &invites_);
-  member.follow_level([this] { return peer_.dht.level(); });
   guard_cut_claims(peer_.dht, peer_.store);
   if (member.role() != Role::hold) {
     peer_.dht.directory().stop_disputing();
@@ -65,7 +64,6 @@ Duties::~Duties() {
   member_.exchange().on_refusal([] {});
   member_.exchange().set_sources(nullptr);
   member_.sponsor().before_admitting(nullptr, nullptr);
-  member_.follow_level(nullptr);
 }
 
 Task<> Duties::judge_brought_expulsions() {
@@ -327,7 +325,7 @@ Task<std::optional<Failure>> Duties::enforce(const Order* order, Time deadline) 
 }
 
 Task<bool> Duties::end_invites(const wire::Order::Expulsion* expulsion, Time deadline) {
-  if (expulsion->members().empty() || peer_.dht.level() < kLevelOfInviteBook) {
+  if (expulsion->members().empty()) {
     co_return true;
   }
   const dht::Directory& directory = peer_.dht.directory();

@@ -48,9 +48,9 @@ constexpr std::array kKindsOfHolders{search::layout::kFenceKind, search::layout:
 
 enum class Way : uint8_t { direct, through_a_hub, past_guards };
 
-bool may_write(const dht::Entry& entry, Way way, dht::Level level) {
+bool may_write(const dht::Entry& entry, Way way) {
   if (entry.name.starts_with(storage::kPostingKind)) {
-    return level < search::kLevelOfDeputies;
+    return false;
   }
   // Words are imported, split and merged by offering their endings. A publish's trial of a range is too short for one.
   const bool offers_a_plan = entry.name == storage::kEndingName && entry.value.size() > 1;
@@ -60,14 +60,14 @@ bool may_write(const dht::Entry& entry, Way way, dht::Level level) {
 }
 
 // A guest's searches delete the leftovers that they meet. Nothing depends on that, so those are only taken out.
-bool screen_entries(std::string& entries, Way way, dht::Level level) {
+bool screen_entries(std::string& entries, Way way) {
   const std::optional<dht::Batch> batch = dht::Batch::parse(entries);
   if (!batch) {
     return false;
   }
   dht::Batch kept;
   for (const dht::Entry& entry : *batch) {
-    if (may_write(entry, way, level)) {
+    if (may_write(entry, way)) {
       kept.add(entry);
     } else if (!entry.name.starts_with(storage::kPostingKind) || !entry.value.empty()) {
       return false;
@@ -77,7 +77,7 @@ bool screen_entries(std::string& entries, Way way, dht::Level level) {
   return true;
 }
 
-bool screen_write(uint32_t id, std::string& body, dht::Level level) {
+bool screen_write(uint32_t id, std::string& body) {
   dht::wire::WriteRequest write;
   if ((id != method::kWrite.id && id != method::kBackgroundWrite.id) || !write.ParseFromString(body)) {
     return false;
@@ -85,28 +85,28 @@ bool screen_write(uint32_t id, std::string& body, dht::Level level) {
   for (dht::wire::WriteRequest::Part& part : *write.mutable_parts()) {
     part.set_from_guest(true);
     const Way way = part.past_guards() && !part.wants_version() ? Way::past_guards : Way::direct;
-    if (!screen_entries(*part.mutable_entries(), way, level)) {
+    if (!screen_entries(*part.mutable_entries(), way)) {
       return false;
     }
   }
   return write.SerializeToString(&body);
 }
 
-bool may_publisher_ask(uint8_t id, std::string& body, dht::Level level) {
+bool may_publisher_ask(uint8_t id, std::string& body) {
   if (dht::wire::Relay relay; id == method::kRelay.id) {
-    return relay.ParseFromString(body) && screen_write(relay.method(), *relay.mutable_body(), level) &&
+    return relay.ParseFromString(body) && screen_write(relay.method(), *relay.mutable_body()) &&
            relay.SerializeToString(&body);
   }
   if (dht::wire::HubWrite write; id == method::kHubWrite.id) {
-    return write.ParseFromString(body) && screen_entries(*write.mutable_entries(), Way::through_a_hub, level) &&
+    return write.ParseFromString(body) && screen_entries(*write.mutable_entries(), Way::through_a_hub) &&
            write.SerializeToString(&body);
   }
-  return std::ranges::count(kOpenToPublishers, id) > 0 || screen_write(id, body, level);
+  return std::ranges::count(kOpenToPublishers, id) > 0 || screen_write(id, body);
 }
 
 }  // namespace
 
-bool may_ask(Role guest, uint8_t method, std::string& body, dht::Level level) {
+bool may_ask(Role guest, uint8_t method, std::string& body) {
   if (dht::wire::News news; method == dht::kNewsMethod.id && news.ParseFromString(body)) {
     news.clear_facts();
     news.set_link(dht::wire::News::VISIT);
@@ -117,8 +117,7 @@ bool may_ask(Role guest, uint8_t method, std::string& body, dht::Level level) {
   if (method == method::kOffer.id) {
     return body.empty();  // It only samples the load.
   }
-  return std::ranges::count(kOpenToAll, method) > 0 ||
-         (guest == Role::publish && may_publisher_ask(method, body, level));
+  return std::ranges::count(kOpenToAll, method) > 0 || (guest == Role::publish && may_publisher_ask(method, body));
 }
 
 }  // namespace mosaic::members

@@ -2,12 +2,11 @@
 
 #include <string>
 
-#include "dht/release.h"
 #include "members/card.h"
 
 namespace mosaic::members {
 
 // Whether a holder handles this request of a guest's. From news, it takes out the facts. It marks a write as a guest's.
-bool may_ask(Role guest, uint8_t method, std::string& body, dht::Level level);
+bool may_ask(Role guest, uint8_t method, std::string& body);
 
 }  // namespace mosaic::members

@@ -31,9 +31,6 @@ InviteBook::InviteBook(dht::Dht& dht, storage::DiskStore& store) : dht_(dht) {
 }
 
 Task<std::optional<InviteUses>> InviteBook::read(InviteId invite, Time deadline) {
-  if (dht_.level() < kLevelOfInviteBook) {
-    co_return InviteUses();
-  }
   const std::optional<std::string> answer = co_await dht_.reads().read(kInviteService, key_of(invite), {}, deadline);
   if (!answer || answer->empty()) {
     co_return std::nullopt;
@@ -61,7 +58,7 @@ Task<bool> InviteBook::save_expelled(std::vector<Standing> expelled, Time deadli
 }
 
 Task<bool> InviteBook::save(dht::Batch entries, Time deadline) {
-  if (entries.empty() || dht_.level() < kLevelOfInviteBook) {
+  if (entries.empty()) {
     co_return true;
   }
   const dht::WriteResult result = co_await dht_.write(std::move(entries), {.deadline = deadline});

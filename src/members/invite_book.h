@@ -10,7 +10,6 @@
 
 namespace mosaic::members {
 
-inline constexpr dht::Level kLevelOfInviteBook = 2;
 inline constexpr char kInviteUseKind = 'I';
 
 struct InviteUses {
@@ -19,7 +18,6 @@ struct InviteUses {
   bool has_ended = false;
 };
 
-// Until its level is open it has nothing, and saves succeed at once.
 class InviteBook {
  public:
   InviteBook(dht::Dht& dht, storage::DiskStore& store);

@@ -38,7 +38,7 @@ std::optional<transport::Cipher::Opened> Member::open(std::string_view datagram)
 }
 
 bool Member::lets_pass(transport::Incarnation guest, uint8_t method, std::string& body) const {
-  return may_ask(role_of(guest), method, body, level_ ? level_() : dht::kFirstLevel);
+  return may_ask(role_of(guest), method, body);
 }
 
 void Member::note_answer(Address callee, bool has_same_digest) {

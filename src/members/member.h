@@ -1,6 +1,5 @@
 #pragma once
 
-#include "dht/release.h"
 #include "members/exchange.h"
 #include "members/sponsor.h"
 #include "transport/keyring.h"
@@ -20,8 +19,6 @@ class Member final : public transport::Keyring {
   Sponsor& sponsor() { return sponsor_; }
   // False at the start of a run and after a silence, for as long as it is about to hear of orders that it has missed.
   bool is_informed() const;
-  // What guests may do depends on it. Null for the first.
-  void follow_level(std::function<dht::Level()> level) { level_ = std::move(level); }
 
   transport::Incarnation incarnation() const override;
   bool is_guest(transport::Incarnation run) const override { return role_of(run) != Role::hold; }
@@ -39,7 +36,6 @@ class Member final : public transport::Keyring {
   Lobby lobby_;
   Exchange exchange_;
   Sponsor sponsor_;
-  std::function<dht::Level()> level_;
   const Time started_;
   std::optional<Time> last_answer_;
 };

@@ -13,8 +13,6 @@ namespace {
 
 // Far shorter than a recovery, which could hide the first lineage.
 constexpr Duration kPoll = 100ms;
-// Peers of version 0.5.0 name no lineage, and there may be no others.
-constexpr Duration kLongestAstray = 1min;
 // At a founding, most peers of the network may ask at once.
 constexpr ptrdiff_t kRememberedAskedAtOnce = 8;
 
@@ -44,15 +42,14 @@ Task<> Sources::await_joining() {
 void Sources::follow_the_dht() {
   const uint64_t root = dht_.lineage().root();
   if (!has_joined_ && root != 0) {
-    const Time now = runtime_.clock.now();
-    astray_since_ = astray_since_.value_or(now);
-    has_joined_ =
-        papers_.lineage_root() == 0 || papers_.lineage_root() == root || now >= *astray_since_ + kLongestAstray;
+    has_joined_ = papers_.lineage_root() == 0 || papers_.lineage_root() == root;
   }
   if (has_joined_) {
     papers_.note_joined(root);
   }
 }
+
+bool Sources::is_astray() const { return !has_joined_ && dht_.lineage().root() != 0; }
 
 uint64_t Sources::lineage_root() {
   follow_the_dht();

@@ -24,7 +24,7 @@ class Sources {
   // Whether to take orders and keys from a peer of that lineage. One that has yet to join any may change sides here.
   bool heeds(Address peer, uint64_t its_root);
   // It has just joined one lineage with the orders of another, and needs to hear from any peer of the first.
-  bool is_astray() const { return !has_joined_ && astray_since_; }
+  bool is_astray() const;
   // A peer of its invite is of another lineage. If their keys differ, the DHT cannot tell.
   bool is_parted_from_a_contact() const { return is_parted_from_a_contact_; }
   // Call it once this peer has the orders and the key of one that it heeds.
@@ -55,7 +55,6 @@ class Sources {
   const Time started_;
   // Its orders are those of the DHT's lineage, and go with that through a recovery.
   bool has_joined_;
-  std::optional<Time> astray_since_;
   bool has_met_kin_ = false;
   bool is_parted_from_a_contact_ = false;
   std::map<Address, OrderId> vouchers_;

@@ -123,7 +123,7 @@ Task<bool> Warden::choose_cuts(Bans* bans, bool is_urgent) {
       return is_down(id) || (last.holders.contains(id) && dismissed.contains(id));
     };
     cut_what_can_go(wanted, ranges, is_lost, dht_.directory().peers().owing_records());
-    if (dht_.level() < kLevelOfCutClaims || std::ranges::includes(bans->cut, wanted.cut)) {
+    if (std::ranges::includes(bans->cut, wanted.cut)) {
       *bans = std::move(wanted);
       co_return true;
     }

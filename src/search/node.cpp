@@ -128,17 +128,6 @@ Task<Outcome<Record>> Node::get_with_any_thumbnail(RecordQuery query, Time deadl
     query.passed_over.push_back(*record->thumbnail_publisher);
     record = co_await get_live(query, deadline);
   }
-  if (!record || record->thumbnail.empty() || record->thumbnail_publisher) {
-    co_return record;
-  }
-  // A holder of 0.5.0 does not say whose it is, so it is asked for each publisher's.
-  std::set<PublisherId> publishers;
-  std::ranges::transform(record->listings, std::inserter(publishers, publishers.end()), &Listing::publisher);
-  record->thumbnail.clear();
-  for (auto next = publishers.begin(); next != publishers.end() && record && record->thumbnail.empty(); ++next) {
-    query.publisher = *next;
-    record = co_await get_live(query, deadline);
-  }
   co_return record;
 }
 

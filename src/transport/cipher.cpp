@@ -41,12 +41,12 @@ gcry_cipher_hd_t Cipher::Engine::ready_for(const Envelope& envelope, uint32_t sa
   return handle_.get();
 }
 
-Cipher::Cipher(const NetworkSecret& secret, uint8_t version) : version_(version) { change_secret(secret); }
+Cipher::Cipher(const NetworkSecret& secret) { change_secret(secret); }
 
 void Cipher::change_secret(const NetworkSecret& secret) {
   // The version is part of the key, which authenticates the version byte.
-  crypto_kdf_derive_from_key(network_key_.data(), network_key_.size(), version_, "datagram", secret.data());
-  crypto_kdf_derive_from_key(salt_key_.data(), salt_key_.size(), version_, "saltsalt", secret.data());
+  crypto_kdf_derive_from_key(network_key_.data(), network_key_.size(), kWireVersion, "datagram", secret.data());
+  crypto_kdf_derive_from_key(salt_key_.data(), salt_key_.size(), kWireVersion, "saltsalt", secret.data());
   sealing_.forget_key();
   opening_.forget_key();
 }
@@ -66,7 +66,7 @@ uint32_t Cipher::salt_of(std::string_view text) const {
 }
 
 void Cipher::seal(const Envelope& envelope, std::string_view head, std::string_view tail, std::string& out) {
-  append(out, version_);
+  append(out, kWireVersion);
   const size_t envelope_at = out.size();
   append(out, envelope);
   append(out, uint32_t{0});
@@ -86,7 +86,7 @@ std::optional<Cipher::Opened> Cipher::open(std::string_view datagram) {
   ByteReader reader(datagram);
   const auto first = reader.read<uint8_t>();
   if (datagram.size() < kOverheadBytes || datagram.size() > kMaxDatagramBytes ||
-      (first != version_ && first != patient_mark(datagram.size()))) {
+      (first != kWireVersion && first != patient_mark(datagram.size()))) {
     return std::nullopt;
   }
   const auto envelope = reader.read<Envelope>();

@@ -12,7 +12,7 @@ struct gcry_cipher_handle;
 namespace mosaic::transport {
 
 // Peers of two wire versions can only tell each other so, through `Versions`. Formats change by levels instead.
-inline constexpr uint8_t kWireVersion = 5;
+inline constexpr uint8_t kWireVersion = 6;
 
 // In the clear. It decides the key, and with a salt the nonce. No run gives two datagrams the same one.
 struct Envelope {
@@ -34,7 +34,7 @@ class Cipher {
     std::string_view text;
   };
 
-  explicit Cipher(const NetworkSecret& secret, uint8_t version = kWireVersion);
+  explicit Cipher(const NetworkSecret& secret);
   void change_secret(const NetworkSecret& secret);
 
   // For choosing a key. Only `open` shows that it is true.
@@ -61,7 +61,6 @@ class Cipher {
   // Two copies of one run, as from a snapshot of a machine's memory, count alike. The salt keeps their nonces apart.
   uint32_t salt_of(std::string_view text) const;
 
-  uint8_t version_;
   std::array<uint8_t, 32> network_key_{};
   std::array<uint8_t, 16> salt_key_{};
   Engine sealing_;

@@ -22,28 +22,6 @@ constexpr Duration kWarningInterval = 1min;
 
 constexpr size_t kReleaseBytes = 32;
 
-// The defaults are those of an empty request.
-struct Version4Frame {
-  static constexpr uint8_t kRequest = 0;
-  static constexpr uint8_t kHello = 4;
-
-  uint32_t call = 0;
-  uint32_t host = 0;
-  uint16_t port = 0;
-  uint8_t kind : 4 = kRequest;
-  uint8_t priority : 4 = 0;
-  uint8_t queue = 0;
-  uint8_t method = 0;
-  uint8_t fragment = 0;
-  uint8_t fragments = 1;
-  uint8_t ends_burst = 1;
-  uint16_t burst = 1;
-  uint16_t edition = 0;
-  uint32_t stamp = 0;
-  uint32_t wait = 0;
-  uint32_t lineage = 0;
-};
-
 uint32_t milliseconds(Time time) { return static_cast<uint32_t>(time.time_since_epoch() / 1ms); }
 
 }  // namespace
@@ -65,27 +43,20 @@ struct Versions::Notice {
   std::array<uint8_t, 84> text;
 };
 
-Versions::Versions(const Runtime& runtime, const NetworkSecret& door_key, const NetworkSecret& secret, Version own)
+Versions::Versions(const Runtime& runtime, const NetworkSecret& door_key, Version own)
     : clock_(runtime.clock),
       random_(runtime.random),
       log_(runtime.log),
       own_(std::move(own)),
       run_(std::max<uint64_t>(runtime.random(), 1)),
-      key_(door_key),
-      version_4_(secret, 4) {
+      key_(door_key) {
   static_assert(sizeof kNoticeMark + sizeof(Notice) == kNoticeBytes && sizeof(Challenge) == 24);
 }
 
 void Versions::ask(Network& network, Address silent) {
-  if (take_turn(network, silent, true)) {
+  if (take_turn(network, silent)) {
     send_notice(network, silent, challenge_for(silent, true), {});
-    provoke_hello(network, silent, true);
   }
-}
-
-bool Versions::receive(Network& network, Address source, std::string_view datagram) {
-  return datagram.starts_with(kNoticeMark) ? receive_notice(network, source, datagram)
-                                           : receive_version_4(network, source, datagram);
 }
 
 std::optional<std::string> Versions::mismatch() const {
@@ -106,13 +77,13 @@ std::string Versions::describe(Address peer, const Version& version, size_t more
       own_.wire, version.wire > own_.wire ? "this one" : "the older peers");
 }
 
-bool Versions::take_turn(const Network& network, Address to, bool was_asked) {
+bool Versions::take_turn(const Network& network, Address to) {
   if (const Time now = clock_.now(); now >= next_turn_) {
     next_turn_ = now + kTurn;
     asked_.clear();
     std::erase_if(others_, [now](const auto& entry) { return now >= entry.second.heard_at + kMemory; });
   }
-  return asked_.size() < kMostAskedInTurn && asked_.emplace(&network, to, was_asked).second;
+  return asked_.size() < kMostAskedInTurn && asked_.emplace(&network, to).second;
 }
 
 Versions::Challenge Versions::challenge_for(Address peer, bool was_asked) const {
@@ -150,10 +121,12 @@ void Versions::send_notice(Network& network, Address to, const Challenge& challe
   network.send(to, kNoticeMark + std::string(bytes_of(notice)));
 }
 
-bool Versions::receive_notice(Network& network, Address source, std::string_view datagram) {
+bool Versions::receive(Network& network, Address source, std::string_view datagram) {
+  if (!datagram.starts_with(kNoticeMark) || datagram.size() != kNoticeBytes) {
+    return false;
+  }
   auto notice = ByteReader(datagram.substr(sizeof kNoticeMark)).read<Notice>();
-  if (datagram.size() != kNoticeBytes ||
-      crypto_secretbox_open_detached(notice.text.data(), notice.text.data(), notice.tag.data(), notice.text.size(),
+  if (crypto_secretbox_open_detached(notice.text.data(), notice.text.data(), notice.tag.data(), notice.text.size(),
                                      notice.nonce.data(), key_.data()) != 0) {
     return false;
   }
@@ -169,31 +142,6 @@ bool Versions::receive_notice(Network& network, Address source, std::string_view
   const bool is_first = echo == Challenge();
   if ((is_first || believe(echo, version)) && challenge != Challenge()) {
     send_notice(network, source, is_first ? challenge_for(source, false) : Challenge(), challenge);
-  }
-  return true;
-}
-
-// The hello repeats the call and the stamp. No real call has the method 0.
-void Versions::provoke_hello(Network& network, Address to, bool was_asked) {
-  const Challenge challenge = challenge_for(to, was_asked);
-  const Version4Frame frame{.call = challenge.was_asked, .stamp = challenge.issued_ms};
-  std::string datagram;
-  version_4_.seal({Incarnation{run_}, Incarnation::unknown, random_()}, bytes_of(frame), {}, datagram);
-  network.send(to, datagram);
-}
-
-bool Versions::receive_version_4(Network& network, Address source, std::string_view datagram) {
-  const std::optional<Cipher::Opened> opened = version_4_.open(datagram);
-  if (!opened || opened->text.size() < sizeof(Version4Frame)) {
-    return false;
-  }
-  const auto frame = ByteReader(opened->text).read<Version4Frame>();
-  if (frame.kind == Version4Frame::kHello) {
-    const Address peer = frame.host != 0 ? Address{frame.host, frame.port} : source;
-    believe({static_cast<uint64_t>(opened->envelope.receiver), peer.packed(), frame.stamp, frame.call},
-            {4, "an earlier release"});
-  } else if (frame.kind == Version4Frame::kRequest && frame.method != 0 && take_turn(network, source, false)) {
-    provoke_hello(network, source, false);
   }
   return true;
 }

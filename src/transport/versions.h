@@ -5,7 +5,7 @@
 #include <set>
 #include <string>
 #include <string_view>
-#include <tuple>
+#include <utility>
 
 #include "runtime/runtime.h"
 #include "transport/cipher.h"
@@ -32,10 +32,7 @@ class Versions {
 
   static constexpr Duration kMemory = 15s;
 
-  Versions(const Runtime& runtime, const NetworkSecret& secret, Version own)
-      : Versions(runtime, door_key_of(secret), secret, std::move(own)) {}
-  // Without the true secret, it recognises no peer of version 4.
-  Versions(const Runtime& runtime, const NetworkSecret& door_key, const NetworkSecret& secret, Version own);
+  Versions(const Runtime& runtime, const NetworkSecret& door_key, Version own);
 
   // For a peer that leaves a call unanswered. Repeats are paced.
   void ask(Network& network, Address silent);
@@ -64,17 +61,13 @@ class Versions {
     Time heard_at;
   };
 
-  bool take_turn(const Network& network, Address to, bool was_asked);
+  bool take_turn(const Network& network, Address to);
   Challenge challenge_for(Address peer, bool was_asked) const;
   // False unless the challenge is this run's, and fresh.
   bool believe(const Challenge& echoed, const Version& version);
   std::string describe(Address peer, const Version& version, size_t more) const;
 
   void send_notice(Network& network, Address to, const Challenge& challenge, const Challenge& echo);
-  bool receive_notice(Network& network, Address source, std::string_view datagram);
-  // Version 4 knows no notices, but says hello to a request of its own format that is meant for no run.
-  void provoke_hello(Network& network, Address to, bool was_asked);
-  bool receive_version_4(Network& network, Address source, std::string_view datagram);
 
   const Clock& clock_;
   Random& random_;
@@ -82,9 +75,8 @@ class Versions {
   const Version own_;
   const uint64_t run_;
   const NetworkSecret key_;
-  Cipher version_4_;
   std::map<Address, Other> others_;
-  std::set<std::tuple<const Network*, Address, bool>> asked_;
+  std::set<std::pair<const Network*, Address>> asked_;
   Time next_turn_{};
   Time next_warning_{};
 };

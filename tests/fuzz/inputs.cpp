@@ -121,7 +121,7 @@ void receive_frames(std::string_view bytes) {
   const Address member = world.add_host().address();
   storage::DiskStore store(host.runtime(), {});
   transport::Rpc rpc(host.runtime(), {}, host.address());
-  const dht::OpenLevel level(host.runtime(), rpc, store, {"", 2, 3});
+  const dht::OpenLevel level(host.runtime(), rpc, store, {"", dht::kFirstLevel + 1, dht::kFirstLevel + 2});
   FixedLineage lineage;
   rpc.check_lineage(&lineage);
   rpc.serve(kEcho, [](const transport::Request& request) { request.reply(request.body); });
@@ -134,7 +134,7 @@ void receive_frames(std::string_view bytes) {
                 datagram);
     world.fabric().send(member, host.address(), datagram);
   }
-  check(level.get() <= 3, "a peer uses no level that it does not know");
+  check(level.get() <= dht::kFirstLevel + 2, "a peer uses no level that it does not know");
 }
 
 using Parser = void (*)(std::string_view);

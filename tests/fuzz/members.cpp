@@ -147,10 +147,7 @@ void ask_as_guest(std::string_view bytes) {
   ByteReader reader(bytes);
   const auto method = reader.read<uint8_t>();
   std::string body(reader.rest());
-  for (const dht::Level level : {dht::kFirstLevel, dht::Release().highest}) {
-    check(may_ask(Role::publish, method, body, level) || !may_ask(Role::search, method, body, level),
-          "a publisher may search");
-  }
+  check(may_ask(Role::publish, method, body) || !may_ask(Role::search, method, body), "a publisher may search");
 }
 
 // With the checksum and the encoding that random changes would spoil.

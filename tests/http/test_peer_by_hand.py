@@ -195,14 +195,14 @@ def test_a_token_is_one_word_and_is_never_cut(operator, tmp_path):
     assert operator.start("a").request("POST", "/v1/invite").status == 200
 
 
-@pytest.mark.parametrize(("sound", "damaged"), [(",", " "), ('"format":1', '"format":3'), ('"peers":3', '"peers":7')])
+@pytest.mark.parametrize(("sound", "damaged"), [(",", " "), ('"format":2', '"format":3'), ('"peers":3', '"peers":7')])
 def test_a_damaged_membership_is_written_again_from_an_invite(operator, tmp_path, sound, damaged):
     invite = operator.init("a")
     file = tmp_path / "a/membership.json"
     file.write_text(file.read_text().replace(sound, damaged, 1))
     assert "is damaged" in refusal("peer", *operator.place("a"))
     operator.start("a", "--join", invite)
-    assert json.loads(file.read_text())["format"] == 1
+    assert json.loads(file.read_text())["format"] == 2
 
 
 def test_a_membership_that_cannot_be_read_is_not_taken_for_damaged(operator, tmp_path):

@@ -67,6 +67,10 @@ def test_released_folders_open_whole_and_take_more(network):
     assert len(ids) == IN_LOG.stop
     assert_whole(network, ids)
     assert {peer.status()["vocabulary"]["digest"] for peer in network.peers} == {facts["digest"]}
+    for peer in network.peers:
+        assert peer.ask("upgrade")["level"] == 3
+        # Earlier releases refuse any other format than 1, before they touch the folder.
+        assert json.loads((peer.data / "membership.json").read_text())["format"] > 1
 
     # Old files now merge with new ones, and must open again.
     client = Client(network.peers[0].url, network.peers[0].token)

@@ -1,7 +1,6 @@
 // Peers of different wire versions name each other.
 #include "transport/versions.h"
 
-#include "runtime/bytes.h"
 #include "tests/transport/pair.h"
 
 namespace mosaic::transport {
@@ -28,7 +27,7 @@ class LaterServer : public Pair {
   }
 
   void run_later_release(const NetworkSecret& secret) {
-    later.emplace(server_host.runtime(), secret, Versions::Version{kWireVersion + 1, "9.9.9\x1b[2J"});
+    later.emplace(server_host.runtime(), door_key_of(secret), Versions::Version{kWireVersion + 1, "9.9.9\x1b[2J"});
     Network& network = server_host.runtime().network;
     network.set_receiver([&](Address from, std::string_view datagram) { later->receive(network, from, datagram); });
   }
@@ -37,7 +36,7 @@ class LaterServer : public Pair {
     return world.run(client.call({server_host.address()}, kControl, {}, {.timeout = 2s})).has_value();
   }
 
-  Versions versions{client_host.runtime(), kSecret, {.release = "1.0.0"}};
+  Versions versions{client_host.runtime(), door_key_of(kSecret), {.release = "1.0.0"}};
   std::optional<Versions> later;
   std::vector<Sent> sent;
 };
@@ -104,31 +103,9 @@ TEST_F(LaterServer, AnswersNoNoticeThatWasChanged) {
   EXPECT_EQ(std::ranges::count(sent, server_host.address(), &Sent::from), 0);
 }
 
-TEST_F(Pair, NameAServerOfVersion4ByItsHello) {
-  Versions versions(client_host.runtime(), kSecret, {.release = "1.0.0"});
-  client.check_versions(&versions);
-  server.reset();
-  Cipher old(kSecret, 4);
-  Network& network = server_host.runtime().network;
-  network.set_receiver([&](Address from, std::string_view datagram) {
-    if (const std::optional<Cipher::Opened> opened = old.open(datagram)) {
-      EXPECT_EQ(opened->envelope.receiver, Incarnation::unknown) << "a handler would get it";
-      constexpr size_t kKindAt = 10;
-      std::string hello(opened->text);
-      ASSERT_EQ(hello.size(), 32);
-      hello[kKindAt] = 4;
-      std::string answer;
-      old.seal({Incarnation{7}, opened->envelope.sender, 1}, hello, bytes_of(uint64_t{0}), answer);
-      network.send(from, answer);
-    }
-  });
-  EXPECT_FALSE(world.run(client.call({server_host.address()}, kControl, "data", {.timeout = 2s})));
-  EXPECT_NE(client.version_mismatch().value_or("").find("(wire version 4)"), std::string::npos);
-}
-
 TEST_F(Pair, OfOneVersionAnswerNoQuestionsAboutIt) {
-  Versions asking(client_host.runtime(), kSecret, {.release = "1.0.0"});
-  Versions asked(server_host.runtime(), kSecret, {.release = "1.0.1"});
+  Versions asking(client_host.runtime(), door_key_of(kSecret), {.release = "1.0.0"});
+  Versions asked(server_host.runtime(), door_key_of(kSecret), {.release = "1.0.1"});
   server->check_versions(&asked);
   asking.ask(client_host.runtime().network, server_host.address());
   const uint64_t questions = world.fabric().datagrams_sent();

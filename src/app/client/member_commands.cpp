@@ -125,10 +125,7 @@ void order(const PeerOptions& peer, const Arguments& given, Json wish, const std
 }
 
 Json with_consent(Json wish, const Arguments& given) {
-  // A peer of version 0.5.0 refuses the field.
-  if (given.drop_unknown) {
-    wish["drop_unknown"] = true;
-  }
+  wish["drop_unknown"] = given.drop_unknown;
   return wish;
 }
 

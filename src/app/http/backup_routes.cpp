@@ -62,11 +62,6 @@ Reply restore_items(Call call) {
   }
   std::erase_if(items, search::names_blocks);
   search::Restorer& restorer = call.site.node.restorer();
-  for (const search::CopiedItem& item : items) {
-    if (std::optional<Failure> failure = restorer.refuse_later_level(item)) {
-      co_return *failure;
-    }
-  }
   const search::PublisherKey key(call.site.options.publisher_seed);
   const search::WriteLimit limit = call.write_limit();
   const search::Blocks& blocks = *call.site.options.blocks;

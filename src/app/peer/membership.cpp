@@ -20,7 +20,9 @@ namespace mosaic::app {
 
 namespace {
 
-constexpr int kFormat = 1;
+// Format 1 has the same fields. Every release reads this file first, and a start saves it before it opens the store. So
+// the number keeps earlier releases away from the whole folder.
+constexpr int kFormat = 2;
 constexpr std::string_view kFileName = "membership.json";
 constexpr std::string_view kLeftFileName = "left";
 constexpr std::string_view kExpelledFileName = "expelled";
@@ -123,7 +125,7 @@ std::optional<Membership> Membership::load(const std::filesystem::path& data) {
     if (saved.contains("checksum") && saved["checksum"] != checksum_of(saved)) {
       throw std::runtime_error("wrong checksum");
     }
-    if (saved.at("format") == kFormat) {
+    if (saved.at("format").get<int>() <= kFormat) {
       return from_json(saved);
     }
   } catch (const std::exception&) {

@@ -386,8 +386,7 @@ std::optional<NextRun> run_once(PeerSettings settings, bool stands_by, Router& r
   const bool unlimited = options.dht.client_only || is_local(options.address);
   options.upload_bytes_per_second = settings.max_upload.value_or(unlimited ? 0 : kDefaultPublicUpload);
   options.dht.release = this_release();
-  transport::Versions versions(runtime, credentials.door_key, membership.invite.secret,
-                               {.release = options.dht.release.name});
+  transport::Versions versions(runtime, credentials.door_key, {.release = options.dht.release.name});
   Door door(runtime.network, versions);
   Knocks knocks(runtime, process.io(), door, credentials.door_key, versions);
   Runtime node_runtime = on_network(runtime, standby_port ? *standby_port : door.for_node());

@@ -21,7 +21,8 @@ OpenLevel::OpenLevel(Runtime& runtime, transport::Rpc& rpc, Store& store, Releas
     : runtime_(runtime), rpc_(rpc), store_(store), release_(std::move(release)) {
   if (const auto note = store.notes().find(kNote); note != store.notes().end()) {
     ByteReader reader(note->second);
-    noted_ = durable_ = reader.read<Level>();
+    noted_ = reader.read<Level>();
+    durable_ = std::max(noted_, kFirstLevel);
     if (durable_ > release_.highest) {
       throw TooOld(describe_own_need(durable_, reader.rest()));
     }
@@ -35,7 +36,7 @@ void OpenLevel::raise_to(Level level) {
     return;
   }
   store_.put_note(kNote, std::string(bytes_of(level)) + release_.name);
-  if (std::exchange(noted_, level) == durable_) {
+  if (std::exchange(noted_, level) <= durable_) {
     syncing_.spawn(make_durable());
   }
 }
@@ -53,7 +54,7 @@ Task<> OpenLevel::make_durable() {
 }
 
 bool OpenLevel::admits(transport::LevelStamp other) {
-  const Level open = std::max(noted_, other.open);
+  const Level open = open_beside(other);
   if (!stamp().speaks(open)) {
     return false;
   }
@@ -67,7 +68,7 @@ void OpenLevel::hear_refusal(Address from, transport::LevelStamp other, std::str
   if (admits(other)) {
     return;
   }
-  const Level open = std::max(noted_, other.open);
+  const Level open = open_beside(other);
   last_refusal_ = stamp().speaks(open)
                       ? fmt::format(
                             "The peer at {} runs Mosaic {}, which is too {} for this network. It needs a "

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "dht/release.h"
 #include "dht/store.h"
 #include "runtime/runtime.h"
@@ -33,6 +35,7 @@ class OpenLevel final : public transport::LevelCheck {
 
  private:
   Task<> make_durable();
+  Level open_beside(transport::LevelStamp other) const { return std::max({kFirstLevel, noted_, other.open}); }
   // `example` is a release that speaks the level, or empty.
   std::string describe_own_need(Level open, std::string_view example) const;
 
@@ -40,7 +43,8 @@ class OpenLevel final : public transport::LevelCheck {
   transport::Rpc& rpc_;
   Store& store_;
   const Release release_;
-  Level noted_ = kFirstLevel;
+  // Even the first level is noted, since that turns earlier releases away.
+  Level noted_ = 0;
   Level durable_ = kFirstLevel;
   // It is durable at another peer. Frames tell it at once, since they may pass on what that peer wrote.
   Level heard_ = kFirstLevel;

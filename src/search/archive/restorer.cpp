@@ -63,17 +63,6 @@ bool has_lasted_until(const dht::Batch& ending, Stamp stamp) {
 
 }  // namespace
 
-std::optional<Failure> Restorer::refuse_later_level(const CopiedItem& item) const {
-  const std::optional<Offer> offer = dht_.level() < kLevelOfPartStamps ? Offer::parse(item) : std::nullopt;
-  const auto has_borrowed = [](const auto& named) { return !named.second.statement.lenders().empty(); };
-  if (!offer || std::ranges::none_of(offer->statements, has_borrowed)) {
-    return std::nullopt;
-  }
-  return Failure{Failure::Kind::forbidden,
-                 "the backup has merged listings, which need level 2; upgrade all peers, run `mosaic upgrade --now`, "
-                 "and restore again"};
-}
-
 Task<Outcome<Absorbed>> Restorer::absorb(CopiedItem item, Time deadline, Absorbing mode) {
   if ((*item.entries.begin()).name.starts_with(layout::kNoteKind)) {
     if (mode == Absorbing::dry_run) {

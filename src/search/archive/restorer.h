@@ -13,8 +13,6 @@ class Restorer {
   Restorer(dht::Dht& dht, Absorber& records, Notes& notes, CatalogueReader& catalogues, const PublisherId& own)
       : dht_(dht), records_(records), notes_(notes), catalogues_(catalogues), own_(own) {}
 
-  // For an item that not all holders could show yet.
-  std::optional<Failure> refuse_later_level(const CopiedItem& item) const;
   // Takes any item that was exported. It costs about as much as a publish, and waits at the same door. After `busy` any
   // part may take effect, and a repeat is safe. Any other failure is for good.
   Task<Outcome<Absorbed>> absorb(CopiedItem item, Time deadline, Absorbing mode = Absorbing::merge);

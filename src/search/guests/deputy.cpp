@@ -25,12 +25,8 @@ Deputy::Deputy(Runtime& runtime, transport::Rpc& rpc, dht::Dht& dht, storage::Di
     rpc.serve(kSavePostings, [this](transport::Request request) { serving_.spawn(serve(std::move(request))); });
     return;
   }
-  index.save_through([this](dht::Key image, dht::Version version, Time deadline) -> std::optional<Task<bool>> {
-    if (dht_.level() < kLevelOfDeputies) {
-      return std::nullopt;
-    }
-    return have_saved({image, version}, deadline);
-  });
+  index.save_through(
+      [this](dht::Key image, dht::Version version, Time deadline) { return have_saved({image, version}, deadline); });
 }
 
 Task<bool> Deputy::have_saved(Errand errand, Time deadline) {

@@ -5,8 +5,6 @@
 
 namespace mosaic::search {
 
-inline constexpr dht::Level kLevelOfDeputies = 2;
-
 class Deputy {
  public:
   static constexpr transport::Method kSavePostings{73, transport::Priority::write};

@@ -83,12 +83,6 @@ Task<wire::AbsorbReply> Absorber::serve(wire::AbsorbRequest request) {
   if (!catalogue) {
     co_return reply;
   }
-  // A listing from a network of a later level would borrow parts that not all holders show.
-  for (auto& [name, offered] : offer->statements) {
-    if (dht_.level() < kLevelOfPartStamps) {
-      offered.statement.clear_part_ages();
-    }
-  }
   const std::set<layout::Tag> publishers = offer->publishers;
   AbsorbRun run(runtime_.clock, dht_, store_, index_, std::move(*offer), deadline);
   const std::optional<Absorbed> absorbed =

@@ -4,7 +4,6 @@ namespace mosaic::search {
 
 namespace {
 
-constexpr dht::Level kLevelOfHitMarks = 2;
 constexpr Duration kDelay = 2s;
 constexpr Duration kTimeLimit = 10s;
 
@@ -22,7 +21,7 @@ std::set<dht::Version> DoneMarks::unsaved(ImageId id) const {
 void DoneMarks::add(ImageId id, layout::Slot slot, dht::Version version, bool at_once, std::string_view have_hit) {
   dht::Batch mark;
   mark.add({id.key, layout::slot_name(layout::kDoneKind, id, slot), version, {}});
-  if (!have_hit.empty() && dht_.level() >= kLevelOfHitMarks) {
+  if (!have_hit.empty()) {
     mark.add({id.key, layout::slot_name(layout::kHitKind, id, slot), version, bytes_of(layout::tag_of(have_hit))});
     at_once = true;
   }

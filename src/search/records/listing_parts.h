@@ -8,9 +8,6 @@
 
 namespace mosaic::search {
 
-// Holders of an earlier one would not show what is lent.
-inline constexpr dht::Level kLevelOfPartStamps = 2;
-
 // A tombstone, and a listing that states none, count as deciding every part.
 PartStamps part_stamps_of(const wire::Statement& statement);
 // None becomes later than the listing's own stamp.

@@ -252,9 +252,7 @@ dht::Batch ListingWriter::sign(PublishJob& job, dht::Version version, std::optio
   NewListing listing = job.listing(version);
   listing.stamp = overtaken_at.value_or(listing.stamp);
   listing.withdrawal_stamp = std::min(listing.withdrawal_stamp, listing.stamp);
-  if (dht_.level() >= kLevelOfPartStamps) {
-    job.stamp_parts(listing);
-  }
+  job.stamp_parts(listing);
   listing.replaces = tombstones_of(job);
   job.sent = {listing.replaces.bytes(), listing.thumbnail};
   listing.replaced_keys = job.stored.replaced_keys;

@@ -353,9 +353,6 @@ Task<Names::Finality> Names::outrank_earlier_epochs_of(std::string name, ImageId
 }
 
 Task<bool> Names::count_as_replaced(std::string name, ImageId id, dht::Version claim, Time deadline) {
-  if (dht_.level() < kLevelOfLastEndings) {
-    co_return true;
-  }
   const std::optional<Record> record = co_await records_.read(RecordQuery::of_own(id, key_.id(), name), deadline);
   if (!record || record->own.find(name) != nullptr) {
     co_return false;
@@ -468,9 +465,7 @@ Task<std::optional<Names::Last>> Names::read_last(std::string name, ImageId id, 
   Beneath beneath{.thumbnail_withdrawn = listing.label.thumbnail_withdrawn};
   if (listing.version == dht::Version::none) {
     beneath.thumbnail_withdrawn = has_withdrawal(record->own, name);
-    if (dht_.level() >= kLevelOfLastEndings) {
-      beneath.last_ending = last_true_ending(record->own, name);
-    }
+    beneath.last_ending = last_true_ending(record->own, name);
   }
   co_return Last{std::move(listing), beneath};
 }

@@ -17,9 +17,6 @@ namespace mosaic::search {
 // Signing so many keeps this thread from searches for a few milliseconds, and they fit one message beside a record.
 inline constexpr size_t kTombstonesAtOnce = 256;
 
-// First holders of earlier levels do not check a tombstone's `last_ending`.
-inline constexpr dht::Level kLevelOfLastEndings{2};
-
 // What a catalogue says of a listing. It counts in place of a record that a recovery or a restore has left behind it.
 struct LostListing {
   dht::Version version = dht::Version::none;

@@ -55,7 +55,7 @@ struct Objection {
     // Another image has the same key, and postings know no more of an id. It is listed, or has yet to be cleaned up.
     key_taken = 'c',
     key_not_free_yet = 'w',
-    // See RightOfWay. Ask again shortly. Only from level 2 on.
+    // See RightOfWay. Ask again shortly.
     removal_goes_first = 'g',
     too_many_listings = 'm',
     bad_signature = 's',

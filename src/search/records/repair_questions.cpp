@@ -29,7 +29,7 @@ Task<> RepairQuestions::put(wire::RepairRequest request, std::vector<dht::Key> k
   const Promise<> ended(clock_);
   Question question{std::move(request), dht_.directory().describe_route(first), std::move(keys), std::move(on_done),
                     ended};
-  if (asks_only_itself(step) || dht_.level() < kLevelOfJointRepairRequests) {
+  if (asks_only_itself(step)) {
     co_return co_await put_together(std::vector(1, question));
   }
   const auto [waiting, is_new] = waiting_.try_emplace(step);

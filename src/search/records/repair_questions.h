@@ -12,8 +12,6 @@
 
 namespace mosaic::search {
 
-inline constexpr dht::Level kLevelOfJointRepairRequests = 2;
-
 // A few survivors may lead hundreds of rebuilt ranges each. Those that ask for the same step at about the same time
 // share one entry for each range that they ask, so the messages do not grow with the square of the ranges.
 class RepairQuestions {

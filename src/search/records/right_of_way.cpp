@@ -6,8 +6,6 @@ namespace mosaic::search {
 
 namespace {
 
-// Earlier coordinators would answer `busy` rather than wait.
-constexpr dht::Level kLevelOfRightOfWay = 2;
 // For one round of a removal from another continent.
 constexpr Duration kTakenFor = 3s;
 constexpr size_t kMostRoads = 1024;
@@ -38,11 +36,9 @@ RightOfWay::RightOfWay(Clock& clock, dht::Dht& dht) : clock_(clock), dht_(dht) {
 }
 
 Task<> RightOfWay::ask(Road road, bool takes) {
-  if (dht_.level() >= kLevelOfRightOfWay) {
-    dht::Batch probe;
-    probe.add({road.first, road.second, {}, takes ? "t" : ""});
-    co_await dht_.take_version_unless_refused(std::move(probe), clock_.now() + kTakenFor);
-  }
+  dht::Batch probe;
+  probe.add({road.first, road.second, {}, takes ? "t" : ""});
+  co_await dht_.take_version_unless_refused(std::move(probe), clock_.now() + kTakenFor);
 }
 
 bool RightOfWay::must_wait(const dht::Entry& entry) {

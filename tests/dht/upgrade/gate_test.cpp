@@ -191,6 +191,22 @@ TEST(OpenLevel, OutlastsARestartOfAllAndRefusesTheWayBack) {
   EXPECT_EQ(network.count_at(kNext.highest), 4);
 }
 
+TEST(OpenLevel, IsTheFirstInFoldersOfAnEarlierWireVersion) {
+  Upgrading network(5);
+  network.put_many(20);
+  std::ranges::for_each(network.peers, &TestPeer::kill);
+  // Those at level 1 have no note.
+  std::ranges::for_each(network.peers, [](TestPeer& peer) { ASSERT_EQ(peer.disk.notes.erase("level"), 1); });
+  network.peers[0].disk.notes["level"] = "\2an earlier release";
+  std::ranges::for_each(network.peers, &TestPeer::start);
+  network.settle();
+  network.expect_nothing_lost();
+  EXPECT_EQ(network.count_at(kFirstLevel), 5);
+  for (TestPeer& peer : network.peers) {
+    EXPECT_THROW(Upgrading::install(peer, {"earlier", 1, 2}), TooOld);
+  }
+}
+
 TEST(OpenLevel, IsNeitherUsedNorSpreadUntilItIsDurable) {
   Upgrading network(4);
   network.roll(4, kNext);

@@ -191,32 +191,16 @@ TEST(AnOlderBackup, WithdrawsNoThumbnailOfALaterPublishThatGivesEveryPart) {
   }
 }
 
-TEST_F(Forks, NoListingOfAnEarlierLevelBorrowsAText) {
-  then(one).edit(1, {.name = "a", .title = "new"});
-  then(other).edit(1, {.name = "a", .rights = "CC0"});
-  BackedUpNetwork earlier(3, 0, {}, {.highest = kLevelOfPartStamps - 1});
-  earlier.restore(one.back_up());
-  earlier.restore(other.back_up());
-  EXPECT_EQ(earlier.texts(1), Texts{"a=old"});
-  const auto is_refused = [&](const CopiedItem& item) {
-    return earlier.node(kOurs).restorer().refuse_later_level(item).has_value();
-  };
-  EXPECT_EQ(std::ranges::count_if(other.back_up(), is_refused), 0);
-  other.restore(one.back_up());
-  EXPECT_EQ(std::ranges::count_if(other.back_up(), is_refused), 2);
-}
-
-TEST(ForksBeforePartStamps, ASyncOfALostListingErasesNoTextOrWithdrawalThatReturns) {
-  const dht::Release release{.highest = kLevelOfPartStamps - 1};
-  BackedUpNetwork lost(1, 0, {}, release);
-  BackedUpNetwork recovered(2, 0, {}, release);
+TEST(Recovered, ASyncOfALostListingErasesNoTextOrWithdrawalThatReturns) {
+  BackedUpNetwork lost(1);
+  BackedUpNetwork recovered(2);
   lost.add(1, {.name = "a", .title = "kept", .withdraws_thumbnail = true});
   recovered.world.run_for(1min);
   recovered.add(1, {.name = "a", .unless_removed = true});
   recovered.restore(lost.back_up());
   EXPECT_TRUE(recovered.finds(1));
-  expect_open_bug("merge-takes-all-texts-from-one-side",
-                  recovered.texts(1) == Texts{"a=kept"} && recovered.thumbnail(1).empty());
+  EXPECT_EQ(recovered.texts(1), Texts{"a=kept"});
+  EXPECT_EQ(recovered.thumbnail(1), "");
 }
 
 TEST_F(Forks, ABorrowedTextCannotBeForged) {

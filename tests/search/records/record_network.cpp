@@ -21,9 +21,8 @@ vision::Features with_keypoints(vision::Features features) {
   return features;
 }
 
-RecordNetwork::RecordNetwork(uint64_t seed, size_t more_holders, index::IndexOptions index_options,
-                             dht::Release release)
-    : world(seed), index_options_(index_options), release_(std::move(release)), nodes_(kHolders + 2 + more_holders) {
+RecordNetwork::RecordNetwork(uint64_t seed, size_t more_holders, index::IndexOptions index_options)
+    : world(seed), index_options_(index_options), nodes_(kHolders + 2 + more_holders) {
   for (size_t peer = 0; peer < nodes_.size(); ++peer) {
     world.add_host();
     start(peer, peer == 0 ? kHolders + more_holders : 0);
@@ -43,8 +42,7 @@ void RecordNetwork::start(size_t peer, size_t founding_peers) {
                                                                .contacts = {world.host(0).address()},
                                                                .founding_peers = founding_peers,
                                                                .client_only = peer == kOurs || peer == kTheirs,
-                                                               .balance = false,
-                                                               .release = release_},
+                                                               .balance = false},
                                                        .store = {.min_free_bytes = 0},
                                                        .index = index_options_});
 }

@@ -29,8 +29,7 @@ class RecordNetwork {
   static constexpr Duration kTidyTime = 40s;
 
   // Any `more_holders` come after the clients.
-  explicit RecordNetwork(uint64_t seed = 1, size_t more_holders = 0, index::IndexOptions index_options = {},
-                         dht::Release release = {});
+  explicit RecordNetwork(uint64_t seed = 1, size_t more_holders = 0, index::IndexOptions index_options = {});
 
   Node& node(size_t peer) { return *nodes_.at(peer); }
   Time in(Duration time, size_t peer) { return world.host(peer).clock().now() + time; }
@@ -65,7 +64,6 @@ class RecordNetwork {
 
  private:
   index::IndexOptions index_options_;
-  dht::Release release_;
   std::deque<std::unique_ptr<Node>> nodes_;
 };
 

@@ -1,4 +1,4 @@
-// A level opens amid partitions, power cuts and checked requests.
+// Upgrades amid faults and checked requests.
 #include <gtest/gtest.h>
 
 #include "dht/upgrade/gate.h"
@@ -80,6 +80,41 @@ TEST_P(Opening, ReachesAllOrNoneAndNeverCloses) {
     simulation.require_settling();
   }
   EXPECT_EQ(count_open(), cluster.peers().size());
+  simulation.require_full_recovery();
+  EXPECT_EQ(simulation.checker.violation(), std::nullopt);
+}
+
+// Peers of two wire versions do not hear each other. So each upgrade takes a peer across a partition, on both sides of
+// which requests go on, and peers are replaced.
+class NewWireVersion : public ::testing::TestWithParam<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, NewWireVersion, ::testing::Range(1, 9));
+
+TEST_P(NewWireVersion, InAnyOrderAndWithAnyPausesLosesNothing) {
+  Simulation simulation(GetParam(), {.peers = 4 + static_cast<size_t>(GetParam() % 12)});
+  simulation.require_settling();
+  simulated::SeededRandom& random = simulation.world.random();
+  std::set<Address> upgraded;
+  simulation.world.fabric().set_filter([&](Address from, Address to, std::string_view /*datagram*/) {
+    return upgraded.contains(from) == upgraded.contains(to);
+  });
+  const auto pause = [&] {
+    simulation.run_for(random.between(0s, 1s * (1 << random.below(9))));
+    const Workload workload(simulation, {.mean_gap = 300ms});
+    simulation.run_for(random.between(0s, 6s));
+  };
+  for (std::vector<Peer*> old = simulation.cluster.members(); !old.empty();) {
+    pause();
+    Peer& peer = *old[random.below(old.size())];
+    std::erase(old, &peer);
+    random.below(3) == 0 ? simulation.cluster.cut_power(peer) : simulation.cluster.terminate({&peer});
+    if (random.below(2) == 0) {
+      pause();
+    }
+    upgraded.insert(peer.host.address());
+    simulation.cluster.start(peer);
+  }
+  simulation.world.fabric().set_filter(nullptr);
   simulation.require_full_recovery();
   EXPECT_EQ(simulation.checker.violation(), std::nullopt);
 }
