@@ -188,7 +188,11 @@ Each assumes what the others show, as [the earlier ones](models.md) do.
 | model | size | states |
 | --- | --- | --- |
 | `juries` | 3 voters and a newcomer, 1 old disk at a time | 496,240 |
-| `dating` | the same, over two epochs | 1,298,822 |
+| | 4 voters | 5,970,788 |
+| | 3 voters, and two changes of them | 60,379,438 |
+| | 3 voters, and an epoch within their [term](fences.md#terms) first | 5,359,953 |
+| `dating` | 3 voters and a newcomer, 1 old disk at a time, two epochs | 1,298,822 |
+| | 5 voters, 2 old disks | 95,694,798 |
 | `hearing` | 2 panels of 2 juries, 1 recovery | 281,924 |
 | `extending` | 3 jurors, 1 change, 2 extensions | 237,546 |
 
@@ -227,4 +231,4 @@ one committee's tick, confirmations on heartbeats (they are older than the quest
 | `frozen_juries_test.cpp`, the wider freezes | Keep. Add all voters and jurors restarting beside a frozen holder, and a clock that leaps. |
 
 Build in this order: the time and the horizon; ends, votes and the two fields; jurors and polls; tellers and the writes' wait; hearings for lookups; `recover`; records; extensions.
-Writes that do not wait for a late holder need only two things of it: the promised end for each holder, and a call that waits until a time is told.
+[Writes that do not wait for a late holder](fences.md) build on the promised end for each holder, and on the call that waits until a time is told.

@@ -77,6 +77,6 @@ function(add_model_with_its_rules model)
   endforeach()
 endfunction()
 
-foreach(model juries dating hearing extending)
+foreach(model juries dating hearing extending suspending)
   add_model_with_its_rules(${model})
 endforeach()

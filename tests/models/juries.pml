@@ -2,7 +2,9 @@
  * Claim: a hearing that begins after the telling has ended gets that time or a later one.
  *
  * There is no clock in it, and a bit says whether a time is that late. Any message may be lost or wait for ever.
- * Which proposal wins is settled in voting.pml. Here each epoch has one. */
+ * Which proposal wins is settled in voting.pml. Here each epoch has one.
+ *
+ * With -DTERMS=1 -DCHANGES=2 the first change names the same runs, and jurors ignore it, as suspending.pml's voters do. */
 
 /* -DBROKEN=RULE leaves a rule out. */
 mtype = {NONE, TOLD_BY_A_MAJORITY, HEARD_BY_A_MAJORITY, COUNT_ONE_EPOCH, RESTARTED_ARE_NO_JURORS, ACCEPTED_ARE_NOT_TOLD,
@@ -20,6 +22,9 @@ mtype = {NONE, TOLD_BY_A_MAJORITY, HEARD_BY_A_MAJORITY, COUNT_ONE_EPOCH, RESTART
 #endif
 #ifndef CHANGES
 #define CHANGES 1
+#endif
+#ifndef TERMS
+#define TERMS 0
 #endif
 #define PEERS (VOTERS + 1)
 #define FIRST_VOTERS ((1 << VOTERS) - 1)
@@ -49,7 +54,9 @@ byte polled_epoch, answered_by;
 
 #define MINE epoch[peer]
 #define IS_JUROR (HAS(named[MINE]) || (HAS(voters[MINE]) && BROKEN == RESTARTED_ARE_NO_JURORS))
-#define IS_COUNTED (MINE == polled_epoch || BROKEN == COUNT_ONE_EPOCH)
+#define TERM(of) (TERMS && of == 1 -> 0 : of)
+#define HAS_ACCEPTED (HAS(accepted) && TERM(MINE + 1) != TERM(MINE))
+#define IS_COUNTED (TERM(MINE) == polled_epoch || BROKEN == COUNT_ONE_EPOCH)
 #define SETTLED (COUNT(unrestarted) >= MAJORITY(newest) || accepted_by == voters[newest] || \
                  COUNT(accepted_by) >= MAJORITY(newest) + FORGETFUL)
 #define UNRESTARTED_MEET_EVERY_MAJORITY (COUNT(unrestarted) + MAJORITY(newest) > COUNT(voters[newest]))
@@ -57,10 +64,10 @@ byte polled_epoch, answered_by;
 inline propose() {
   if
   :: voters[newest + 1] = FIRST_VOTERS
-  :: voters[newest + 1] = ALL
-  :: voters[newest + 1] = ALL - 1
+  :: !(TERMS && newest == 0) -> voters[newest + 1] = ALL
+  :: !(TERMS && newest == 0) -> voters[newest + 1] = ALL - 1
   fi;
-  named[newest + 1] = voters[newest + 1]; is_proposed = true
+  named[newest + 1] = (TERMS && newest == 0 -> named[0] : voters[newest + 1]); is_proposed = true
 }
 
 inline accept() {
@@ -108,14 +115,14 @@ init {
        :: restart()
 
        :: !answered_by && polled_epoch < newest -> polled_epoch++
-       :: !is_told && IS_JUROR && IS_COUNTED && (!HAS(accepted) || BROKEN == ACCEPTED_ARE_NOT_TOLD) ->
+       :: !is_told && IS_JUROR && IS_COUNTED && (!HAS_ACCEPTED || BROKEN == ACCEPTED_ARE_NOT_TOLD) ->
           ADD(told); ADD(answered_by);
           horizon = (BROKEN == TOLD_WITHIN_THE_HORIZON -> horizon : horizon | (1 << peer))
        :: !is_told && COUNT(answered_by) >= MAJORITY(polled_epoch) - (BROKEN == TOLD_BY_A_MAJORITY) ->
           is_told = true; answered_by = 0; polled_epoch = 0
        /* One answer that has the time makes the hearing right, so only the others are counted. */
        :: is_told && IS_JUROR && IS_COUNTED && !HAS(told) && !decided_late[MINE] &&
-          (!HAS(accepted) || MEET(MINE) || BROKEN == HEARD_WHILE_MAJORITIES_MEET) -> ADD(answered_by)
+          (!HAS_ACCEPTED || MEET(MINE) || BROKEN == HEARD_WHILE_MAJORITIES_MEET) -> ADD(answered_by)
        fi;
        peer = 0; any = 0;
        assert(!is_told || COUNT(answered_by) < MAJORITY(polled_epoch) - (BROKEN == HEARD_BY_A_MAJORITY))
