@@ -76,7 +76,7 @@ A **term** is a run of epochs whose voters are the same runs. `Config::term` is 
 
 - A heartbeat claims ranges by term and admission. A voter that agrees on both states an end, unless it has accepted a successor that drops the holder or changes the term.
 - The holder says how far ahead it wants ends: a beat, plus 350 ms, plus two round trips, plus twice its heartbeats' recent lateness, and at most 4 s. So a holder behind a queue asks for more.
-- **No voter waits for a promise to run out.** It accepts at once, and its vote states the end that it has promised each dropped holder. For a new term it states the latest of all. A restarted voter states its horizon.
+- **No voter waits for a promise to run out.** It accepts at once, and its vote states the end that it has promised each dropped holder. For a new term it states the latest of all. A restarted voter states the horizon with which it started.
 - A holder that has accepted its own drop answers nothing, and its vote says so. It needs no fence. Nor does one that stopped cleanly, or that was only filling.
 - For any other, the fence rises to the latest end that it can have, and at least to `promised_until`. With a majority of unrestarted votes, that is the end that **a majority may have promised, if each voter that has not answered promised all**. Otherwise it is the latest in any vote.
 - The proposer waits up to one more round trip for the last votes, since they lower the fence. The fence may lie in the future, so it is no longer `decided_at`.

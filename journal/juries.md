@@ -39,7 +39,7 @@ The lease by the holder's own clock stays as it is, and still decides whether th
 
 - A voter that grants a promise raises the promised end to its shared time when the asking was heard, plus a lease, but not beyond its horizon. It states that end beside its verdict. For a listener, the asking is the stamped reply.
 - A voter that has accepted a successor goes on granting as before, but **raises no end** in that epoch.
-- A vote in the second phase states a time. If the configuration names this run, that is its shared time, and at least its told time and the ends promised to holders whose leases the proposal ends. Otherwise it is its horizon.
+- A vote in the second phase states a time. If the configuration names this run, that is its shared time, and at least its told time and the ends promised to holders whose leases the proposal ends. Otherwise it is the horizon **with which this run started**. The present one would do, but after a power cut each epoch would then leap another 10 minutes.
 - The proposer that sees the quorum sets `decided_at` in the configurations that it announces. It is the latest of:
   - the present `decided_at`, plus a lease if the proposal ends a lease;
   - the times of the assenting runs that the configuration names;
@@ -86,12 +86,12 @@ For each jury the reply has a verdict, the epoch and the number of voters, and t
 
 A first holder counts a round as saved only once its known told time has reached the range's fence. That covers every kind of write. It asks when the first write waits, beside the forwards, and one request for a slot serves all its ranges.
 
-Tellings are shared by **slots** of 250 ms of shared time. The **teller** of slot `s` is the first holder of jury `s mod 192`, by the asker's directory.
+Tellings are shared by **slots** of 250 ms of shared time. The **teller** of slot `s` is the first holder of jury `s mod 192` by the asker's directory, or the next holder if the asker knows that one to be silent.
 
 1. A peer that needs time `t` told asks the teller of the slot that contains `t`, or of the present slot if that is later. It may ask before `t` has come.
 2. The teller replies at once if it knows `t` to be told. Otherwise it waits until its **settled time** has reached the slot's end, tells that end, and replies to all who asked. It begins at most one telling in a slot's length, and refuses a slot that is over a lease and a second ahead.
 3. It summons one jury of each panel: the one with the fewest voters that it is not summoning already. It asks six voters, or the route's four holders if it does not know them. For a panel that is late it then asks all voters of all three, once. If that fails too, it replies that it failed.
-4. An asker whose teller fails, or is a second late, asks the teller of the slot that is then present. The account pays for that, after a growing pause.
+4. An asker whose teller fails, or is a second late, asks the teller of the slot that is then present. The account pays for that, after a pause that grows from 50 ms.
 
 The settled time is the peer's clock plus the offset that its shared time had 3 s ago. So after a leap the holders renew their leases on the new time before it is told.
 Any peer may tell any time, and it does no harm if two believe that they have one slot. Slots only bound the cost: **four tellings a second in the whole network**, however many holders are late.
@@ -108,7 +108,8 @@ Any peer may tell any time, and it does no harm if two believe that they have on
 
 | if | then |
 | --- | --- |
-| the hearing is late | Summon a second panel, whose holders the directory shows up, and the voters that were left out. Keep the panel that answers first. |
+| a jury's replies differ in their epochs | Summon it again at once. In a small network every restart changes all juries together. |
+| the hearing is late | Summon a second panel, whose holders the directory shows up, and the voters that were left out. Keep the panel that answers first, and forget the voters of a jury that gave no reply. |
 | an end is too early | Ask another holder, or have this one recheck by a confirmation, at 8 datagrams. |
 | no panel answers | Recheck, at 8 datagrams for each holder. A small network can afford that. |
 
@@ -123,7 +124,7 @@ Any peer may tell any time, and it does no harm if two believe that they have on
 ### `recover` (`hearing.pml`)
 
 - Each `MusterReply` states the later of the peer's horizon and its shared time. The latest of those is the `decided_at` and the `fence` of every rebuilt range.
-- Before it rebuilds anything, the recovery tells that time to **every** jury that is not stuck. It waits 3 s first, as a teller would.
+- Before it rebuilds anything, the recovery tells that time to **every** jury that is not stuck. It waits 3 s first, as a teller would. After 10 s it goes on without those that have not answered, which only widens what remains below.
 
 | rule | without it |
 | --- | --- |
@@ -152,7 +153,17 @@ A holder that hears no majority may keep serving while its range can save nothin
 | ONLY_A_RUNNING_LEASE | The holder extends a lease after the write was saved. |
 | ACCEPTED_EXTEND_NOTHING, EPOCHS_KEEP_EXTENSIONS | The jurors that noted it are replaced. |
 
-A telling fails while all three juries of some panel lack a majority. Removals in ranges that have dropped a holder then wait too. That is the price of the design, and the first table below has its chance.
+### The price
+
+A telling fails while all three juries of some panel lack a majority. No range that has dropped a holder then saves anything, until the cut heals or `recover` runs. Publishes fail in such a loss anyway, but removals in the surviving ranges did not.
+It cannot be helped: that panel may be alive on the other side, and pass the dropped holder's lease there. With up to three crashes it never happens. These chances are **simulated**, for voters drawn at random:
+
+| peers, and how many are lost at once | 8, 4 | 12, 4 | 12, 5 | 12, 6 | 32, 8 | 120, 24 | 120, 40 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| ranges without a quorum | 50% | 7% | 25% | 50% | 5% | 3% | 17% |
+| tellings fail | 75% | 1% | 32% | 94% | 1% | 0.5% | 28% |
+
+Small networks could have 8 panels of 24 juries, which took each of those to 0%. Each end would then have to say which panels it is good for, and a hearing would ask up to every peer. We left that out.
 
 ## The cost
 
