@@ -32,13 +32,13 @@ class Listing:
 class Result:
     id: str
     score: float
-    match: Literal["identical", "copy", "similar"]
+    match: Literal["identical", "copy", "similar", "related"]
     listings: list[Listing]
     more_listings: bool = False
     """If true, the image has too many listings for one answer, and `Client.get` gives them all."""
     mirrored: bool = False
     query_area: Area | None = None
-    """Where the match lies. None unless both images are pictures."""
+    """Where the match lies. None unless both images are pictures, and for a related one that shares little."""
     result_area: Area | None = None
 
 

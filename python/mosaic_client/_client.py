@@ -112,6 +112,7 @@ class Client:
         image: Image,
         *,
         k: int = 10,
+        related: bool = False,
         min_score: float | None = None,
         deadline_ms: int | None = None,
         exhaustive: bool = False,
@@ -127,6 +128,7 @@ class Client:
         parameters = {
             "id": image if is_id else None,
             "k": k,
+            "related": related or None,
             "min_score": min_score,
             "deadline_ms": deadline_ms,
             "exhaustive": exhaustive or None,

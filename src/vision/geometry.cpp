@@ -125,14 +125,6 @@ ComparedPicture ready_to_compare(const CodedPicture& picture) {
           .kin = std::vector<uint16_t>(picture.codes.size())};
 }
 
-Area area_of(const Box& box) {
-  if (box.area() == 0) {
-    return {};
-  }
-  const auto units = [](float fraction) { return static_cast<uint16_t>(std::min(fraction * 65536, 65535.0F)); };
-  return {units(box.low.x), units(box.low.y), units(box.high.x - box.low.x), units(box.high.y - box.low.y)};
-}
-
 // The keypoints of some pairs.
 class Taken {
  public:
@@ -372,6 +364,14 @@ class Comparison {
 };
 
 }  // namespace
+
+Area area_of(const Box& box) {
+  if (box.area() == 0) {
+    return {};
+  }
+  const auto units = [](float fraction) { return static_cast<uint16_t>(std::min(fraction * 65536, 65535.0F)); };
+  return {units(box.low.x), units(box.low.y), units(box.high.x - box.low.x), units(box.high.y - box.low.y)};
+}
 
 uint32_t count_consistent(std::span<const Correspondence> correspondences) {
   std::vector<SpotPair> pairs;

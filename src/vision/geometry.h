@@ -45,6 +45,8 @@ struct Area {
   bool operator==(const Area&) const = default;
 };
 
+Area area_of(const Box& box);
+
 struct Evidence {
   // Pairs of keypoints that look alike and agree on one placement of the query.
   uint32_t inliers = 0;

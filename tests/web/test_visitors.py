@@ -220,3 +220,32 @@ def test_the_report_of_copies_goes_past_a_busy_picture_and_shows_no_listing_as_i
         assert "1 picture may have further copies" in page.one("#copies-status").text
         (pair,) = page.texts("#pairs .result")
         assert pair.count("twin-a.jpg") == pair.count("twin-b.jpg") == 1
+
+
+@pytest.mark.parametrize("port", ["own", "public"])
+def test_more_like_this_leads_to_the_source_of_a_motif_and_back(browser, network, public, tmp_path, port):
+    seed = 300 if port == "own" else 310
+    source = village(seed)
+    motif = f'<svg x="430" y="60" width="300" height="220" viewBox="250 280 300 220">{source}</svg>'
+    client = Client(network.peers[0].url, network.peers[0].token)
+    for name, shapes in (("source", source), ("poster", village(seed + 1) + motif), ("stranger", village(seed + 2))):
+        client.publish(paint(tmp_path / f"{name}.jpg", shapes), title=f"{name} {port}")
+    page = Page(browser, public if port == "public" else network.peers[1])
+
+    def shows_the_source():
+        return page.texts(".result:nth-child(2) :is(.verdict, strong)") == ["Related", f"source {port}"]
+
+    page.search(tmp_path / "poster.jpg")
+    page.until_it_says("poster.jpg: Found 1 copy.")
+    page.one(".more-like").click()
+    page.until(shows_the_source)
+    assert "related picture" in page.one("#search-status").text
+    page.until(lambda: len(page.all(".result:nth-child(2) .area")) == 2)
+    page.photograph("related")
+
+    browser.back()
+    page.until_it_says("poster.jpg: Found 1 copy.")
+    page.click("Show related pictures too")
+    page.until(shows_the_source)
+    page.click("Leave out related pictures")
+    page.until_it_says("poster.jpg: Found 1 copy.")

@@ -131,6 +131,7 @@ class Commands {
     command.add_option("--region", options.region, "Only this part, in fractions of the picture")->type_name("X,Y,W,H");
     command.add_option("--page", options.page, "This page or frame of the file, counted from 1")->type_name("N");
     command.add_option("--deadline-ms", options.deadline_ms, "Answer by then, in part if need be")->type_name("MS");
+    command.add_flag("--related", options.related, "Also other views of the subject, and pictures that share a motif");
     command.add_flag("--exhaustive", options.exhaustive, "Look up every word");
     command.add_flag("--others-only", options.others_only, "Leave out your own listings");
     add_allowed_hosts(command, options.allowed_hosts);

@@ -54,6 +54,7 @@ struct SearchOptions {
   // Of a picture file. Zero means the first that shows something.
   uint32_t page = 0;
   bool exhaustive = false;
+  bool related = false;
   bool others_only = false;
   unsigned jobs = kSearchesAtATime;
 };

@@ -38,7 +38,8 @@ std::string describe_answer(const Json& answer, std::string_view indent) {
 
 std::string status_of(const Json& answer) {
   const Json& results = answer["results"];
-  if (std::any_of(results.begin(), results.end(), [](const Json& result) { return result["match"] != "similar"; })) {
+  const auto is_same_picture = [](const Json& one) { return one["match"] == "identical" || one["match"] == "copy"; };
+  if (std::any_of(results.begin(), results.end(), is_same_picture)) {
     return "matched";
   }
   return answer["partial"] == true ? "partial" : "unmatched";
@@ -67,6 +68,7 @@ Json ask(BatchWorker& worker, const InputFile& file, const SearchOptions& option
                                                                  {"region", options.region},
                                                                  {"deadline_ms", options.deadline_ms},
                                                                  {"exhaustive", options.exhaustive},
+                                                                 {"related", options.related},
                                                                  {"exclude_publisher", excluded}})};
   if (!id) {
     vision::Features features = read_query(file, worker.extractors, options);

@@ -51,7 +51,7 @@ Json describe(const search::Region& region) {
 }
 
 Json describe(const search::SearchResult& result) {
-  constexpr std::array kMatchNames = {"identical", "copy", "similar"};
+  constexpr std::array kMatchNames = {"identical", "copy", "similar", "related"};
   Json object;
   object["id"] = result.record.id.text();
   object["score"] = shortened(result.score);
@@ -275,6 +275,7 @@ Reply search_images(Call call) {
   options.k = parameters.integer("k", 1, search::kMaxResults).value_or(options.k);
   options.time_limit = call.time_limit;
   options.exhaustive = parameters.flag("exhaustive");
+  options.related = parameters.flag("related");
   options.max_words = parameters.integer("max_words", 1, vision::kMaxDescriptors);
   options.min_score = parameters.fraction("min_score").value_or(options.min_score);
   options.region =

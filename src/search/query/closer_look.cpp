@@ -12,12 +12,10 @@ using Kind = vision::View::Kind;
 constexpr double kLeastAreaForPart = 0.4;
 constexpr double kMostAreaFromAfar = 0.2;
 
-bool is_copy(const SearchResult& result) { return result.match != Match::similar; }
-
 // A view sees less than the picture, so it may only answer the question that it was made for. The banner of a page is
 // in every such page, and from afar all documents on one form are alike.
 bool counts(const SearchResult& result, Kind kind) {
-  if (!is_copy(result) || !result.placement) {
+  if (!result.is_same_picture() || !result.placement) {
     return false;
   }
   const double area = result.placement->in_result.area();

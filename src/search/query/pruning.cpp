@@ -32,6 +32,9 @@ constexpr double kSmallVocabulary = 40;
 constexpr double kSparesForEachWord = 0.5;
 constexpr size_t kMostSparesForEachLookup = 2;
 constexpr size_t kMostWordsForSpares = 8192;
+// A search for related pictures has longer answers, and reads listings too. With these it costs at most twice as much.
+constexpr size_t kRelatedLookupsPercent = 125;
+constexpr size_t kRelatedDatagramsPercent = 180;
 
 // These bound the work of choosing. For each lookup of the budget, so many descriptors are weighed, and so many lookups
 // count towards the ranks of datagrams.
@@ -186,6 +189,14 @@ LookupBudget budget_for(const Body& query, const SearchOptions& options, size_t 
     if (vocabulary_words <= kMostWordsForSpares) {
       budget.spares = std::min(static_cast<size_t>(kSparesForEachWord * static_cast<double>(vocabulary_words)),
                                kMostSparesForEachLookup * lookups);
+    }
+  }
+  if (options.related && !options.max_words) {
+    for (size_t* count : {&budget.lookups, &budget.least_descriptors, &budget.spares}) {
+      *count = *count * kRelatedLookupsPercent / 100;
+    }
+    if (budget.datagrams) {
+      budget.datagrams = datagrams * kRelatedDatagramsPercent / 100;
     }
   }
   return budget;

@@ -31,6 +31,8 @@ struct SearchOptions {
   Duration time_limit = kDefaultSearchTime;
   // Prunes no word, and searches each more thoroughly.
   bool exhaustive = false;
+  // Fills the places that are left with related images.
+  bool related = false;
   // How many descriptors to look up, at least 1. Fewer is cheaper, and misses more heavy edits.
   std::optional<size_t> max_words;
   // From 0 to 1.
@@ -64,8 +66,11 @@ struct Query {
 
 // Of an image that is identical to a part of the query. No other copy scores as much, and it never rounds to 1.
 inline constexpr double kScoreOfIdenticalPart = 0.99945;
+// One photograph in six has an unrelated one that scores up to this. So a verdict of less is returned only if nothing
+// is better, and every related image scores less.
+inline constexpr double kFaintScore = 0.2;
 
-enum class Match : uint8_t { identical, copy, similar };
+enum class Match : uint8_t { identical, copy, similar, related };
 
 // Where two pictures with keypoints agree.
 struct Placement {
@@ -77,12 +82,15 @@ struct Placement {
 struct SearchResult {
   // Live, and without its body and thumbnail.
   Record record;
-  // 1 for the identical image, at least 0.5 for a copy, and below 0.5 for a similar one.
+  // 1 for the identical image, at least 0.5 for a copy, below 0.5 for a similar one, and below
+  // kFaintScore for a related one.
   double score = 0;
   Match match = Match::similar;
   // The query's descriptors that were found in it.
   uint32_t matched_descriptors = 0;
   std::optional<Placement> placement;
+
+  bool is_same_picture() const { return match == Match::identical || match == Match::copy; }
 };
 
 // Counted in query descriptors, each of which falls in one word.

@@ -46,6 +46,9 @@ SearchRun::SearchRun(Runtime& runtime, dht::Reads& reads, index::Index& index, P
     asked_.push_back(
         {.words = std::move(descriptor.words), .effort = options_.exhaustive ? kExhaustiveEffort : effort});
   }
+  if (options_.related) {
+    neighbourhoods_.emplace(query_.body.codes.size(), index_.vocabulary().rough_word_count());
+  }
 }
 
 SearchRun::Flight::Flight(SearchRun& run, Time deadline)
@@ -232,13 +235,14 @@ void SearchRun::look_up(size_t position) {
   if (std::exchange(asked.sent, true)) {
     found.wanted_hits = shortlist_.widened_hits(found);
   }
+  const size_t hits = std::max<size_t>(found.wanted_hits, neighbourhoods_ ? neighbourhoods_->wanted_hits() : 0);
   const uint8_t slices = found.wanted_hits > storage::kMaxHits ? storage::kSlices : 1;
   for (const index::Word word : asked.words) {
     for (uint8_t slice = 0; slice < slices; ++slice) {
       flight_->owners.push_back(position);
       flight_->lookups.add({.word = word,
                             .code = query_.body.codes[found.descriptor],
-                            .wanted_hits = static_cast<uint8_t>(std::min<size_t>(found.wanted_hits, storage::kMaxHits)),
+                            .wanted_hits = static_cast<uint8_t>(std::min<size_t>(hits, storage::kMaxHits)),
                             .effort = asked.effort,
                             .slice = slices > 1 ? std::optional(slice) : std::nullopt});
     }
@@ -292,6 +296,9 @@ void SearchRun::on_lookup(size_t owner, const storage::Nearest* answer) {
   asked_[owner].cut_short = asked_[owner].cut_short || answer->is_cut_short;
   Findings& found = findings_[owner];
   found.add(answer->hits(), answer->background);
+  if (neighbourhoods_) {
+    neighbourhoods_->add(found.descriptor, answer->hits());
+  }
   for (const dht::Key image : shortlist_.obvious_after(found)) {
     read_record(image);
   }
@@ -358,6 +365,16 @@ Outcome<SearchAnswer> SearchRun::conclude() {
   answer.results = std::move(verdicts_).results();
   keep_best(answer.results, options_);
   return answer;
+}
+
+Neighbourhoods SearchRun::take_hits() {
+  Neighbourhoods hits = std::move(neighbourhoods_).value();
+  // One that could not be read has made the answer partial already, and may be a copy.
+  hits.leave_out([this](dht::Key image) {
+    const Standing known = shortlist_.standing(image);
+    return is_withheld(known) || known == Standing::unreadable;
+  });
+  return hits;
 }
 
 std::vector<Leftovers> SearchRun::leftovers() const {

@@ -23,6 +23,7 @@
 #include "search/query/crowd.h"
 #include "search/query/preparation.h"
 #include "search/query/query.h"
+#include "search/query/relatives.h"
 #include "search/query/shortlist.h"
 #include "search/query/twins.h"
 #include "search/query/verdicts.h"
@@ -47,6 +48,9 @@ class SearchRun {
   Task<Outcome<SearchAnswer>> answer(Time deadline);
   // The query's own included.
   size_t records_read() const { return records_read_.size(); }
+  // The hits of the images that may yet be shown. REQUIRES: it has answered, and was asked for related ones.
+  Neighbourhoods take_hits();
+  const QueryImage& query() const { return query_; }
   // Those that the search met.
   std::vector<Leftovers> leftovers() const;
 
@@ -132,6 +136,8 @@ class SearchRun {
 
   std::vector<Findings> findings_;
   std::vector<Asked> asked_;
+  // Only for related pictures. They take more hits than `findings_` keeps.
+  std::optional<Neighbourhoods> neighbourhoods_;
   // Nothing if hits have come since they were counted.
   std::optional<std::vector<Candidate>> candidates_;
   Shortlist shortlist_{options_.k, options_.exhaustive};

@@ -7,6 +7,7 @@
 #include "dht/directory/directory.h"
 #include "dht/directory/route_table.h"
 #include "search/query/closer_look.h"
+#include "search/query/related_results.h"
 #include "search/query/search_run.h"
 #include "search/records/record_reader.h"
 #include "search/records/write_failures.h"
@@ -94,6 +95,7 @@ Task<Outcome<SearchAnswer>> Searcher::search(Query query) {
   }
   query.options.blocks = blocks_;
   const Stopwatch& stopwatch = query.options.stopwatch = Stopwatch(runtime_.clock, phase_times_);
+  query.options.related = query.options.related && query.options.min_score < kFaintScore;
   const Time deadline = runtime_.clock.now() + query.options.time_limit;
   dht::Ticket ticket = co_await admission_.admit_search(deadline, query.client_share);
   if (!ticket) {
@@ -139,7 +141,7 @@ Task<Outcome<SearchAnswer>> Searcher::search_all(const Query* query, Attempt* at
   bool lacks_views = false;
   Region area = Region::whole();
   if (const auto* picture = std::get_if<vision::Features>(&query->image)) {
-    searches.push_back(search_one(without_views(*picture), attempt, std::move(ticket)));
+    searches.push_back(search_one(without_views(*picture), query->options, attempt, std::move(ticket)));
     // The views are of more than the region.
     if (!query->options.region) {
       lacks_views = vision::has_missing_views(*picture);
@@ -151,7 +153,7 @@ Task<Outcome<SearchAnswer>> Searcher::search_all(const Query* query, Attempt* at
     if (!stored) {
       co_return stored.failure();
     }
-    searches.push_back(search_one(std::move(*stored), attempt, std::move(ticket)));
+    searches.push_back(search_one(std::move(*stored), query->options, attempt, std::move(ticket)));
   }
   for (const vision::View& view : views) {
     searches.push_back(search_view(&view, attempt));
@@ -188,17 +190,20 @@ Task<Outcome<SearchAnswer>> Searcher::search_view(const vision::View* view, Atte
   if (!ticket) {
     co_return refusal(ticket);
   }
-  Task<Outcome<SearchAnswer>> searching = search_one(view->features, attempt, std::move(ticket));
+  // A view adds only copies.
+  SearchOptions options = attempt->options;
+  options.related = false;
+  Task<Outcome<SearchAnswer>> searching = search_one(view->features, options, attempt, std::move(ticket));
   co_return co_await searching;
 }
 
-Task<Outcome<SearchAnswer>> Searcher::search_one(std::variant<vision::Features, QueryImage> source, Attempt* attempt,
-                                                 dht::Ticket ticket) {
+Task<Outcome<SearchAnswer>> Searcher::search_one(std::variant<vision::Features, QueryImage> source,
+                                                 SearchOptions options, Attempt* attempt, dht::Ticket ticket) {
   // A parameter would live as long as the task does.
   const dht::Ticket held = std::move(ticket);
   const Time deadline = attempt->deadline;
   std::optional<Outcome<PreparedQuery>> in_time =
-      co_await prepare_query(runtime_, index_, std::move(source), attempt->options, deadline);
+      co_await prepare_query(runtime_, index_, std::move(source), options, deadline);
   if (!in_time) {
     co_return Failure{.kind = Failure::Kind::busy,
                       .message = "this peer could not begin the search in time; try again"};
@@ -210,10 +215,15 @@ Task<Outcome<SearchAnswer>> Searcher::search_one(std::variant<vision::Features, 
   pack_by_team(prepared->plan, [&routes = directory_.routes()](index::Word word) { return team_of(word, routes); });
   attempt->options.stopwatch.note("planned");
 
-  SearchRun run(runtime_, reads_, index_, std::move(*prepared), attempt->options, attempt->proof);
+  SearchRun run(runtime_, reads_, index_, std::move(*prepared), options, attempt->proof);
   Outcome<SearchAnswer> answer = co_await run.answer(deadline);
   candidates_read_ += run.records_read() - 1;
   std::ranges::move(run.leftovers(), std::back_inserter(attempt->leftovers));
+  if (answer && options.related) {
+    RelatedResults related(runtime_, reads_, attempt->proof, run.query(), options);
+    Task<> adding = related.add_to(&*answer, run.take_hits(), deadline);
+    co_await adding;
+  }
   co_return answer;
 }
 

@@ -41,8 +41,8 @@ class Searcher {
 
   Task<Outcome<SearchAnswer>> search_all(const Query* query, Attempt* attempt, dht::Ticket ticket);
   Task<Outcome<SearchAnswer>> search_view(const vision::View* view, Attempt* attempt);
-  Task<Outcome<SearchAnswer>> search_one(std::variant<vision::Features, QueryImage> source, Attempt* attempt,
-                                         dht::Ticket ticket);
+  Task<Outcome<SearchAnswer>> search_one(std::variant<vision::Features, QueryImage> source, SearchOptions options,
+                                         Attempt* attempt, dht::Ticket ticket);
   Task<Outcome<QueryImage>> read_stored(ImageId id, const Attempt* attempt);
   // Or else makes the answer partial.
   Task<> show_all_publishers(SearchAnswer* answer, const SearchOptions* options, Time deadline);

@@ -9,8 +9,6 @@ namespace mosaic::search {
 namespace {
 
 constexpr double kLeastCopyScore = 0.5;
-// One photograph in six has an unrelated one that scores up to this, so less is returned only if nothing is better.
-constexpr double kFaintScore = 0.2;
 constexpr double kGreatestSimilarScore = 0.499;
 constexpr double kGreatestCopyScore = 0.999;
 // Only twins score above those two, by up to this.
@@ -213,7 +211,7 @@ size_t Verdicts::count_above_any_part(double share) const {
 std::vector<dht::Key> Verdicts::copies() const {
   std::vector<dht::Key> images;
   for (const SearchResult& result : Verdicts(*this).results()) {
-    if (result.match != Match::similar) {
+    if (result.is_same_picture()) {
       images.push_back(result.record.id.key);
     }
   }

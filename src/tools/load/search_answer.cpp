@@ -24,12 +24,13 @@ SearchAnswer::Result read_result(const json& result, std::span<const vision::Des
   const auto& match = result.at("match").get_ref<const std::string&>();
   const bool identical = match == "identical";
   require(id.has_value(), "an id is 32 hexadecimal digits");
-  require(identical || match == "copy" || match == "similar", "a match is identical, copy or similar");
+  require(identical || match == "copy" || match == "similar" || match == "related",
+          "a match is identical, copy, similar or related");
   require(score >= 0 && score <= 1, "a score runs from 0 to 1");
   require(identical == (score == 1), "an identical match, and only that, scores 1");
   require(!identical || *id == search::ImageId::of(query), "an identical match has the query's id");
   require(!result.at("listings").empty(), "a result has a listing");
-  SearchAnswer::Result read{.id = *id, .same_picture = match != "similar"};
+  SearchAnswer::Result read{.id = *id, .same_picture = identical || match == "copy"};
   for (const json& listing : result.at("listings")) {
     read.names.push_back(listing.at("name"));
   }

@@ -6,7 +6,7 @@ import { loadCollection } from "./mine.js";
 import { watchNetwork } from "./network.js";
 import { byId } from "./parts.js";
 import { chooseToPublish } from "./publish.js";
-import { searchBy, searchById } from "./search.js";
+import { followLink, searchBy } from "./search.js";
 import { VIEWS } from "./views.js";
 
 const currentView = () => VIEWS.find((view) => location.hash === `#${view}`) ?? "search";
@@ -21,7 +21,7 @@ function showView() {
   }
   watchNetwork(current === "network" && !document.hidden);
   if (current === "mine") loadCollection();
-  if (location.hash.startsWith("#search?")) searchById(new URLSearchParams(location.hash.slice("#search?".length)).get("id"));
+  if (current === "search") followLink(new URLSearchParams(location.hash.split("?")[1]));
 }
 
 function takeFiles(event, files) {

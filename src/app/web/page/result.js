@@ -7,6 +7,7 @@ const VERDICTS = {
   identical: ["Identical", "The very same picture."],
   copy: ["Copy", "The same picture, edited."],
   similar: ["Similar", "Some details match, but too few to call it a copy."],
+  related: ["Related", "It may show the same subject or share a motif. The lower the score, the likelier it is chance."],
 };
 
 const figure = (content, caption) => element("figure", {}, content, element("figcaption", {}, caption));
@@ -26,6 +27,7 @@ export function resultCard(result, asked, caption) {
     element("p", { className: "quiet" }, `Score ${result.score.toFixed(2)}`, result.mirrored && ", mirrored"),
     result.listings.map((each) => listing(each, each.isOwn ? "Yours" : `Publisher ${each.publisher.slice(0, 12)}`)),
     result.more_listings && element("p", { className: "quiet" }, "And more listings, which the command ", element("code", {}, `mosaic get ${result.id}`), " shows."),
+    element("p", {}, element("a", { className: "more-like", href: `#search?id=${result.id}&related` }, "More like this")),
   );
   return element("li", { className: "card result" }, pair, words);
 }

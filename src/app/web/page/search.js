@@ -14,6 +14,9 @@ const MOST_RESULTS = 200;
 let running = new AbortController();
 let chosen = null;
 let preview = "";
+// Repeats the latest search by a file, for whoever comes back from a link.
+let repeatOwnSearch = null;
+let showsLink = false;
 
 // What is searched by is a file, or else has the `id` of a published image.
 const cardFor = (file) => (result) =>
@@ -21,33 +24,37 @@ const cardFor = (file) => (result) =>
     resultCard(result, thumbnail(file.id, { description: "The picture searched by", area: result.query_area }), "Searched by")
   : resultCard(result, picture(preview, "Your picture", result.query_area), "Yours");
 
+const inWords = (items) => new Intl.ListFormat("en-GB").format(items);
+
 function summary(answer, isCut, searchedId) {
   // A second listing of the picture that is searched by is a copy of it.
   const hasItself = answer.results.some((result) => result.id === searchedId && result.listings.length === 1 && !result.more_listings);
-  const similar = answer.results.filter((result) => result.match === "similar").length;
-  const copies = answer.results.length - similar - Number(hasItself);
-  const others = count(similar, "similar picture");
+  const [similar, related] = ["similar", "related"].map((match) => answer.results.filter((result) => result.match === match).length);
+  const copies = answer.results.length - similar - related - Number(hasItself);
+  const others = [similar > 0 && count(similar, "similar picture"), related > 0 && count(related, "related picture")].filter(Boolean);
   if (copies > 0) {
-    const more = isCut && similar === 0 ? " or more" : "";
-    return `Found ${count(copies, "copy", "copies")}${more}${similar > 0 ? ` and ${others}` : ""}.`;
+    const more = isCut && others.length === 0 ? " or more" : "";
+    return `Found ${inWords([count(copies, "copy", "copies") + more, ...others])}.`;
   }
   const where = answer.partial ? " in the part of the network that answered" : "";
-  return similar > 0 ? `No copy was found${where}, only ${others}.` : `Nothing${hasItself ? " else" : ""} was found${where}.`;
+  if (related > 0) return `Found ${inWords(others)}, and no copy${where}.`;
+  return similar > 0 ? `No copy was found${where}, only ${others[0]}.` : `Nothing${hasItself ? " else" : ""} was found${where}.`;
 }
 
-function partialWarning(answer, retry) {
+function partialWarning(answer, related, retry) {
   const causes = [
     answer.words.failed > 0 && `only ${Math.floor(answer.coverage * 100)}% of the lookups were answered`,
     answer.unverified > 0 && `${count(answer.unverified, "candidate")} could not be checked`,
   ];
   const cause = causes.filter(Boolean).join(", and ");
-  return notice("warning", `This answer is partial: ${cause}. Copies may be missing.`, retry);
+  return notice("warning", `This answer is partial: ${cause}. ${related ? "Results" : "Copies"} may be missing.`, retry);
 }
 
 // In thousandths, which keeps the far edges inside the picture.
 const regionText = ({ x, y, width, height }) => [x, y, width, height].map((part) => Math.floor(part * 1000 + 1e-6) / 1000).join(",");
 
-function showControls(file, region) {
+function showControls(file, options) {
+  const { region, related } = options;
   const controls = byId("search-part");
   const startMarking = () => {
     const [frame, marked] = marker(preview, region);
@@ -57,8 +64,8 @@ function showControls(file, region) {
       element(
         "p",
         { className: "actions" },
-        element("button", { type: "button", onclick: () => search(file, marked()) }, "Search by this part"),
-        button("Cancel", () => showControls(file, region)),
+        element("button", { type: "button", onclick: () => search(file, { region: marked(), related }) }, "Search by this part"),
+        button("Cancel", () => showControls(file, options)),
       ),
     );
     frame.focus();
@@ -67,38 +74,43 @@ function showControls(file, region) {
   const hadFocus = controls.contains(document.activeElement);
   // A format that the browser cannot draw cannot be marked.
   Object.assign(new Image(), { src: preview, onerror: () => mark.remove() });
-  controls.replaceChildren(element("p", { className: "actions" }, mark, region && button("Search by the whole picture", () => search(file))));
+  const whole = region && button("Search by the whole picture", () => search(file, { related }));
+  const widen = button(related ? "Leave out related pictures" : "Show related pictures too", () => search(file, { region, related: !related }));
+  controls.replaceChildren(element("p", { className: "actions" }, mark, whole, widen));
   if (hadFocus) mark.focus();
 }
 
 // Asking for more results keeps the present ones until the longer answer has come.
-async function search(file, region, wanted = FIRST_RESULTS) {
+async function search(file, options = {}, wanted = FIRST_RESULTS) {
+  const { region, related } = options;
+  showsLink = Boolean(file.id);
+  if (!showsLink) repeatOwnSearch = () => search(file, options);
   running.abort();
   running = new AbortController();
   const { signal } = running;
   const isFirst = wanted === FIRST_RESULTS;
   const [status, results, more] = ["search-status", "results", "more-results"].map(byId);
   const progress = isFirst ? status : more;
-  const retry = () => button("Try again", () => search(file, region, wanted));
+  const retry = () => button("Try again", () => search(file, options, wanted));
   const subject = () => [region && "Part of ", foreignText(file.name), ": "];
   if (isFirst) {
     results.replaceChildren();
     more.replaceChildren();
     if (file.id) byId("search-part").replaceChildren();
-    else showControls(file, region);
+    else showControls(file, options);
   }
   progress.replaceChildren(notice("", subject(), "Searching…"));
   try {
-    const query = { k: wanted, ...(region && { region: regionText(region) }) };
+    const query = { k: wanted, ...(region && { region: regionText(region) }), ...(related && { related }) };
     const answer = await request("POST", "search", file.id ? { query: { ...query, id: file.id }, signal } : { query, file, signal });
     const isCut = answer.results.length === wanted;
     const paging = answer.pages && ` Only page or frame ${answer.page} of this file's ${answer.pages} was searched for.`;
-    status.replaceChildren(answer.partial ? partialWarning(answer, retry()) : "", notice("", subject(), summary(answer, isCut, file.id), paging));
+    status.replaceChildren(answer.partial ? partialWarning(answer, related, retry()) : "", notice("", subject(), summary(answer, isCut, file.id), paging));
     const { scrollY } = window;
     results.replaceChildren(...answer.results.map(cardFor(file)));
     more.replaceChildren(
       !isCut ? ""
-      : wanted < MOST_RESULTS ? button("Show more results", () => search(file, region, Math.min(3 * wanted, MOST_RESULTS)))
+      : wanted < MOST_RESULTS ? button("Show more results", () => search(file, options, Math.min(3 * wanted, MOST_RESULTS)))
       : notice("", `These are the best ${MOST_RESULTS}.`, !file.id && " Mark a part of the picture to narrow them down."),
     );
     scrollTo(0, scrollY);
@@ -111,15 +123,21 @@ async function search(file, region, wanted = FIRST_RESULTS) {
   }
 }
 
-export function searchById(id) {
-  chosen = null;
-  if (id) search({ id, name: "The linked picture" });
+// `link` has the parameters of the address, such as `#search?id=ID&related`.
+export function followLink(link) {
+  if (link.get("id")) {
+    chosen = null;
+    search({ id: link.get("id"), name: "The linked picture" }, { related: link.has("related") });
+  } else if (showsLink) {
+    repeatOwnSearch?.();
+  }
 }
 
 export async function searchBy(file) {
   // The link would otherwise stand for these results.
   if (location.hash.includes("?")) location.hash = "#search";
   chosen = file;
+  repeatOwnSearch = null;
   const shown = await upright(file);
   if (chosen !== file) return;
   URL.revokeObjectURL(preview);
