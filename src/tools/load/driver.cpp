@@ -81,6 +81,7 @@ Task<app::ClientResponse> Driver::send(std::string kind, app::ClientRequest requ
     ++tally(due).counts[kind + ".unanswered"];
   } else if (response.busy() && response.has_retry_after) {
     ++tally(due).counts[kind + ".busy"];
+    tally(due).waits[kind + ".busy"].add(app::SteadyClock::now() - due);
   } else if (!response.ok() && !(kind == "audit" && response.status == 404)) {
     wrong(fmt::format("{} {} at {} got {} {}", request.method, request.target, peer.text(), response.status,
                       response.body.substr(0, kBodyBytesQuoted)));

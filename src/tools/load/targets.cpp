@@ -27,9 +27,9 @@ Task<> read_metrics_of(app::HttpLoop& http, Address peer, app::SteadyClock::time
     if (!name.empty() && name != "#" && !name.ends_with("_bucket")) {
       const double value = std::strtod(line.c_str() + (line.rfind(' ') + 1), nullptr);
       usage[name] += value;
-      // Its labels tell which work has grown, and its sum tells nothing new.
-      if (name == "mosaic_method_datagrams_sent_total") {
-        usage[line.substr(0, line.rfind(' '))] = value;
+      // The sum is under the name alone, and each sample under its labels too.
+      if (const std::string sample = line.substr(0, line.rfind(' ')); sample != name) {
+        usage[sample] = value;
       }
     }
   }
