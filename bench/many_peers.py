@@ -8,11 +8,14 @@ holders gather writes for less time than at full size.
 
 import argparse
 import os
-import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
+
+from machines.meter import KernelReading
+from machines.time_table import Usage, time_table
 
 from local_network import Network, mosaic, running_network, wait_for
 
@@ -32,6 +35,14 @@ IDLE_S = 8
 class Effort:
     cpu_ms: float
     wake_ups: float
+
+
+@dataclass(frozen=True)
+class Run:
+    summary: Any
+    # The cost of a peer's second, in words.
+    spent: str
+    usage: Usage
 
 
 def effort_so_far(pids: list[int]) -> Effort:
@@ -80,21 +91,33 @@ def populate(network: Network, images: int, seed: Path | None = None) -> None:
     print(f"{images} images took {preload['seconds']:.1f} s; {words} words", flush=True)
 
 
-def run_load(network: Network, images: int, searches: float, publishes: float, seconds: int) -> tuple[Any, str]:
-    """At these multiples of the peers' share. Returns the summary, and the cost of a peer's second in words."""
-    efforts = []
-    meter = threading.Timer(MARGIN_S, lambda: efforts.append(effort_for_a_peers_second(network, seconds)))
+def run_load(network: Network, images: int, searches: float, publishes: float, seconds: int) -> Run:
+    """At these multiples of the peers' share."""
+
+    def measure() -> tuple[Effort, Usage]:
+        time.sleep(MARGIN_S)
+        pids = [peer.pid for peer in network.peers]
+        before = KernelReading.now(pids)
+        return effort_for_a_peers_second(network, seconds), KernelReading.now(pids).usage_since(before)
+
     peers = len(network.peers)
     rates = ("--searches", searches * SEARCHES_EACH * peers, "--publishes", publishes * PUBLISHES_EACH * peers)
-    meter.start()
-    summary = network.load("--images", images, "--duration", seconds + 2 * MARGIN_S, *rates, "--removals", 0)
-    meter.join()
+    with ThreadPoolExecutor() as pool:
+        measuring = pool.submit(measure)
+        summary = network.load("--images", images, "--duration", seconds + 2 * MARGIN_S, *rates, "--removals", 0)
+    effort, usage = measuring.result()
     datagrams = summary["peers"]["cost_per"]["peer_second"]["datagrams"]
-    return summary, f"{efforts[0].cpu_ms:.2f} ms CPU, {datagrams:.1f} datagrams, {efforts[0].wake_ups:.1f} wake-ups"
+    sums = summary["peers"]["metric_sums"]
+    return Run(
+        summary,
+        f"{effort.cpu_ms:.2f} ms CPU, {datagrams:.1f} datagrams, {effort.wake_ups:.1f} wake-ups",
+        {**usage, "sums": {**sums, "peer_seconds": sums["mosaic_datagrams_sent_total"] / datagrams}},
+    )
 
 
-def run_their_share(network: Network, images: int, seconds: int) -> str:
-    summary, spent = run_load(network, images, 1, 1, seconds)
+def run_their_share(network: Network, images: int, seconds: int) -> Run:
+    run = run_load(network, images, 1, 1, seconds)
+    summary, spent = run.summary, run.spent
     print(f"their share of the full load: searches {waits(summary, 'search')}")
     sums = summary["peers"]["metric_sums"]
     if "mosaic_proofs_total" in sums:
@@ -102,8 +125,10 @@ def run_their_share(network: Network, images: int, seconds: int) -> str:
     print(f"  publishes {waits(summary, 'publish')}")
     print(f"  a peer's second: {spent}; at most {summary['peers']['most_private_mib']:.1f} MiB")
     balance = ", ".join(f"{name} {value:.1f}" for name, value in summary["peers"]["busiest_over_mean"].items())
-    print(f"  busiest peer over the mean: {balance}", flush=True)
-    return f"search p99 {summary['search']['p99_ms']:.1f} ms; a peer's second: {spent}"
+    mean_lookups = sums["mosaic_lookups_served_total"] / run.usage["sums"]["peer_seconds"]
+    most_lookups = mean_lookups * summary["peers"]["busiest_over_mean"]["lookups"]
+    print(f"  busiest peer over the mean: {balance}; it has {most_lookups:.0f} lookups a second", flush=True)
+    return run
 
 
 def main() -> None:
@@ -121,14 +146,18 @@ def main() -> None:
     with running_network(peers, cluster_options=("--machines", machines)) as network:
         print(f"{peers} peers on {cores} cores were ready in {time.monotonic() - started:.1f} s", flush=True)
         populate(network, images, arguments.seed_file)
-        _, idle = run_load(network, images, 0, 0, IDLE_S)
+        idle = run_load(network, images, 0, 0, IDLE_S)
         loaded = run_their_share(network, images, arguments.seconds)
+        runs = {"idle": idle, "their share": loaded}
         if arguments.burst:
-            searching, _ = run_load(network, images, 10, 0, 2)
+            runs["burst"] = run_load(network, images, 10, 0, 2)
+            searching = runs["burst"].summary
             print(f"searches alone, at ten times their share: {waits(searching, 'search')}")
             print(f"  each, idle cost included: {cost(searching, 'search')}", flush=True)
-            run_their_share(network, images, arguments.seconds)
-        print(f"{loaded}; idle: {idle}")
+            runs["again"] = run_their_share(network, images, arguments.seconds)
+        print(*time_table({name: [run.usage] for name, run in runs.items()}, limits={}), sep="\n")
+        p99_ms = loaded.summary["search"]["p99_ms"]
+        print(f"search p99 {p99_ms:.1f} ms; a peer's second: {loaded.spent}; idle: {idle.spent}")
 
 
 if __name__ == "__main__":

@@ -1,13 +1,13 @@
 """Generators' reports, cut down to what machine 0 needs. Digests of several machines add up."""
 
 import math
+import re
 from collections import Counter
 from collections.abc import Iterable, Mapping
 from typing import Any
 
 # As in the generator's histograms, whose bucket 0 is a microsecond.
 BUCKETS_PER_DOUBLING = 64
-TIMELINE_STEP_S = 10
 TIMELINE_BUCKETS_JOINED = 8
 CHECKS = ("checked_found", "checked_gone", "checked_copies", "wrong_answers", "given_up")
 PROBLEMS_KEPT = 3
@@ -50,6 +50,12 @@ def largest(parts: Iterable[Mapping[str, float]]) -> dict[str, float]:
     return most
 
 
+def labelled(metrics: Mapping[str, float], name: str) -> dict[tuple[str, ...], float]:
+    """The samples of one metric, by the values of their labels."""
+    samples = (sample for sample in metrics if sample.startswith(name + "{"))
+    return {tuple(re.findall(r'"(.*?)"', sample)): metrics[sample] for sample in samples}
+
+
 def requests_in(seconds: list[Any], buckets_joined: int = 1) -> Digest:
     """Sums up a part of a generator's timeline."""
     waits: dict[str, Histogram] = {}
@@ -60,15 +66,11 @@ def requests_in(seconds: list[Any], buckets_joined: int = 1) -> Digest:
     return {"counts": added(second["counts"] for second in seconds), "waits": waits}
 
 
-def coarse_timeline(seconds: list[Any]) -> list[Digest]:
-    steps = [
-        requests_in(seconds[first : first + TIMELINE_STEP_S], TIMELINE_BUCKETS_JOINED)
-        for first in range(0, len(seconds), TIMELINE_STEP_S)
-    ]
-    for step in steps:
-        step["waits"].pop("generator.late", None)
-        step["counts"] = {key: count for key, count in step["counts"].items() if key.endswith(".sent")}
-    return steps
+def step_of_timeline(seconds: list[Any]) -> Digest:
+    step = requests_in(seconds, TIMELINE_BUCKETS_JOINED)
+    step["waits"].pop("generator.late", None)
+    step["counts"] = {key: count for key, count in step["counts"].items() if key.endswith(".sent")}
+    return step
 
 
 def usage_in(report: Any) -> Digest:
@@ -77,7 +79,7 @@ def usage_in(report: Any) -> Digest:
     totals = {"measured": len(peers), "unmeasured": report["unmeasured_peers"]}
     return {
         "sums": {**added(peers), **totals, "peer_seconds": len(peers) * report["measured_seconds"]},
-        "largest": largest(peers),
+        "largest": {metric: most for metric, most in largest(peers).items() if "{" not in metric},
     }
 
 

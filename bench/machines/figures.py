@@ -25,6 +25,8 @@ LOADS = {
 # A publish that takes longer counts against a step's health.
 HEALTHY_PUBLISH_MS = 10_000
 MACHINES_NAMED = 5
+# A machine whose host takes more is starved.
+MOST_STOLEN = 1 / 3
 
 
 def ratio(part: float, whole: float) -> float | None:
@@ -42,9 +44,13 @@ def waits_of(parts: Iterable[Digest], key: str) -> Histogram:
 def request_figures(parts: Collection[Digest], kind: str) -> Figures:
     sent = sum(part["counts"].get(f"{kind}.sent", 0) for part in parts)
     complete = waits_of(parts, f"{kind}.complete")
+    busy = waits_of(parts, f"{kind}.busy")
     return {
         f"{kind}_sent": sent,
         f"{kind}_complete": ratio(complete.total(), sent),
+        f"{kind}_busy": ratio(busy.total(), sent),
+        f"{kind}_busy_p99": percentile_ms(busy, 99),
+        f"{kind}_admitted_complete": ratio(complete.total(), sent - busy.total()),
         f"{kind}_strict_p99": percentile_ms(complete, 99, sent - complete.total()),
         **percentiles(kind, complete + waits_of(parts, f"{kind}.partial")),
     }
@@ -72,6 +78,16 @@ def busiest_cpu_within(part: Digest) -> float | None:
     return ratio(part.get("largest", {}).get(cpu, 0) * sums.get("measured", 0), sums.get(cpu, 0))
 
 
+def rate_of_a_peer(part: Digest, count: float) -> float | None:
+    return ratio(count, part.get("sums", {}).get("peer_seconds", 0))
+
+
+def busiest_lookups_a_second(part: Digest) -> float | None:
+    return rate_of_a_peer(
+        part, part.get("largest", {}).get(LOADS["lookups"], 0) * part.get("sums", {}).get("measured", 0)
+    )
+
+
 def peer_figures(parts: Collection[Digest]) -> Figures:
     sums = added(part.get("sums", {}) for part in parts)
     most = largest(part.get("largest", {}) for part in parts)
@@ -84,6 +100,7 @@ def peer_figures(parts: Collection[Digest]) -> Figures:
         **{name: ratio(scale * sums[metric], sums["peer_seconds"]) for name, (metric, scale) in COSTS.items()},
         **{f"busiest_{name}": ratio(most.get(of, 0) * sums["measured"], sums[of]) for name, of in LOADS.items()},
         "busiest_cpu_at_home": max(filter(None, map(busiest_cpu_within, parts)), default=None),
+        "busiest_lookup_rate": max(filter(None, map(busiest_lookups_a_second, parts)), default=None),
         "confirmed": ratio(sums["mosaic_proofs_confirmed_total"], sums["mosaic_proofs_total"]),
         "metric_sums": sums,
         "metric_peaks": most,
@@ -95,31 +112,43 @@ def part_figures(parts: dict[int, Digest]) -> Figures:
     counts = added(part["counts"] for part in every)
     own_p99 = {machine: request_figures([part], "search")["search_strict_p99"] for machine, part in parts.items()}
     figures = machine_figures(parts) | peer_figures(every) | spread_over_machines("own_p99", own_p99)
+    sent = {at: rate_of_a_peer(of, of.get("sums", {}).get(COSTS["datagrams"][0], 0)) for at, of in parts.items()}
+    figures |= spread_over_machines("datagrams", sent)
+    unstarved = [part for part in every if part.get("stolen", 0) <= MOST_STOLEN]
     for kind in ("search", "publish", "remove"):
         figures |= request_figures(every, kind)
+        figures[f"{kind}_unstarved_complete"] = request_figures(unstarved, kind)[f"{kind}_complete"]
         figures[f"{kind}_rate"] = sum(part["counts"].get(f"{kind}.sent", 0) / part["seconds"] for part in every)
     publishes = waits_of(every, "publish.complete")
     in_time = sum(count for bucket, count in publishes.items() if wait_ms(bucket) <= HEALTHY_PUBLISH_MS)
     return figures | {
         "seconds": max(part["seconds"] for part in every),
+        "share": max(part["share"] for part in every),
+        "starved_machines": len(every) - len(unstarved),
         "publish_in_time": ratio(in_time, counts["publish.sent"]),
         "hard_recall": ratio(counts["hard.found"], counts["hard.asked"]),
         "generator_late_p99": percentile_ms(waits_of(every, "generator.late"), 99),
     }
 
 
-def spell_figures(reports: dict[int, Report], faulted: Collection[int] = ()) -> dict[str, Figures]:
+def digests_by_part(reports: dict[int, Report], faulted: Collection[int]) -> dict[str, dict[int, Digest]]:
+    parts: dict[str, dict[int, Digest]] = {}
+    for machine, report in sorted(reports.items()):
+        for name, digest in report.get("parts", {}).items() if machine not in faulted else ():
+            parts.setdefault(name, {})[machine] = digest
+    return parts
+
+
+def spell_figures(reports: dict[int, Report], faulted: Collection[int]) -> dict[str, Figures]:
     """By part. Wrong answers count at every machine, and belong to the whole spell."""
-    healthy = {machine: report for machine, report in reports.items() if machine not in faulted and "parts" in report}
-    figures = {}
-    for name in dict.fromkeys(name for report in healthy.values() for name in report["parts"]):
-        parts = {machine: report["parts"][name] for machine, report in healthy.items() if name in report["parts"]}
-        figures[name] = part_figures(parts) | {
-            "share": next(iter(healthy.values()))["share"],
+    return {
+        name: part_figures(digests)
+        | {
             "wrong": checks_of(reports.values())["wrong_answers"],
-            "tools_cpu": statistics.median(report["tools_cpu_share"] for report in healthy.values()),
+            "tools_cpu": statistics.median(reports[machine]["tools_cpu_share"] for machine in digests),
         }
-    return figures
+        for name, digests in digests_by_part(reports, faulted).items()
+    }
 
 
 def is_healthy(figures: Figures, least_share: float) -> bool:

@@ -6,57 +6,33 @@ import json
 import resource
 import time
 from collections import Counter
-from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 from local_network import PROGRAM, Network, Peer, mosaic
 from machines import digests
 from machines.meetings import Report
+from machines.meter import KernelReading
 from machines.options import Options
 from machines.programs import Program, Programs, StepFailed
 from machines.readings import save_readings
+from machines.spells import Floor, Spell
 
 # A generator waits 30 s for its last answers, and 10 s for the peers' metrics.
 TIME_TO_FINISH_S = 50
-LONGEST_READING_S = 3
 PEER_TIMEOUT_S = 10
 REQUESTS_IN_FLIGHT = 16
 # A pass is given up when it has taken this many times as long as its rate allows.
 SLOWEST_PASS = 3
 
 
-@dataclass(frozen=True)
-class Spell:
-    name: str
-    # The names of its equal parts, which are counted apart.
-    parts: tuple[str, ...]
-    part_seconds: int
-    # Of the whole load.
-    search_share: float
-    publish_share: float
-    hot_change: float = 0
-    churn: float = 0
-
-    @property
-    def seconds(self) -> int:
-        return len(self.parts) * self.part_seconds
-
-
-def processor_ticks() -> list[int]:
-    """User, nice, system, idle, waiting for the disk, two kinds of interrupt, and stolen by the host."""
-    return [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
-
-
-def busy_shares(before: list[int], after: list[int]) -> Report:
-    spent = [now - then for then, now in zip(before, after, strict=True)]
-    total = max(sum(spent), 1)
-    return {"busy": 1 - (spent[3] + spent[4]) / total, "stolen": spent[7] / total}
-
-
-def ticks_at(unix_time: float) -> list[int]:
+def kernel_reading_at(unix_time: float, network: Network | None = None) -> KernelReading:
     time.sleep(max(0, unix_time - time.time()))
-    return processor_ticks()
+    return KernelReading.now(peer.pid for peer in (network.peers if network else ()))
+
+
+def period(start_at: float, seconds: float) -> tuple[object, ...]:
+    return ("--start-at", start_at, "--may-start-late", "--duration", seconds)
 
 
 def tools_cpu_s() -> float:
@@ -78,13 +54,15 @@ class Machine:
         self._work.mkdir(parents=True, exist_ok=True)
         self.network = Network(options.dir)
 
-    def measure_floor(self, report: Report, present: list[int], start_at: float) -> None:
+    def measure_floor(self, traffic: Floor, present: list[int], start_at: float, report: Report) -> None:
         options = self._options
-        size = ("--processes", options.peers, "--searches", options.searches)
-        period = ("--start-at", start_at, "--duration", options.floor_seconds, "--sync-file", self._work / "syncs")
+        size: tuple[object, ...] = ("--processes", options.peers, "--searches", options.searches)
+        size += ("--fan-out", traffic.fan_out, "--chatter", traffic.chatter)
+        timing = ("--start-at", start_at, "--duration", options.floor_seconds, "--sync-file", self._work / "syncs")
         with Programs(self._work) as programs:
-            floor = programs.start("floor", PROGRAM, "cluster", "floor", *self._place_among(present), *size, *period)
-            report |= busy_shares(ticks_at(start_at), ticks_at(start_at + options.floor_seconds))
+            floor = programs.start("floor", PROGRAM, "cluster", "floor", *self._place_among(present), *size, *timing)
+            before = kernel_reading_at(start_at)
+            report |= kernel_reading_at(start_at + options.floor_seconds).usage_since(before)
             lines = [line.split() for line in floor.succeed_within(TIME_TO_FINISH_S).splitlines()]
         report["lost"] = lines.count(["lost"])
         for kind in ("search", "sync"):
@@ -128,45 +106,49 @@ class Machine:
             self._run_pass("preload", self._options.images / among, "preload", "--shard", f"{shard}/{among}")
         report["seconds"] = time.monotonic() - began
 
-    def run_spell(self, report: Report, spell: Spell, start_at: float) -> None:
-        """One generator sends the load. For each part another, which sends nothing, reads the peers' metrics."""
+    def run_spell(self, report: Report, spell: Spell, agreed_at: float) -> None:
+        """One generator sends the load, and another each part's flood. Others, which send nothing, read metrics."""
         options = self._options
-        if time.time() > start_at + options.patience:
+        if time.time() > agreed_at + spell.lead_s + options.patience:
             raise StepFailed("it came too late for this spell")
-        start_at = max(start_at, time.time())
-        edges = [start_at + options.warm_up + part * spell.part_seconds for part in range(len(spell.parts) + 1)]
-        reading_s = min(LONGEST_READING_S, options.warm_up, spell.part_seconds / 4)
-        timing = ("--may-start-late", "--spread-readings", reading_s)
-        publishes = spell.publish_share * options.publishes
-        rates = ("--searches", spell.search_share * options.searches, "--publishes", publishes)
-        mix = (*rates, "--removals", options.removal_share * publishes, "--hot-change", spell.hot_change)
-        period = ("--start-at", start_at, "--duration", options.warm_up + spell.seconds)
-        silence = ("--searches", 0, "--publishes", 0, "--removals", 0, "--duration", spell.part_seconds)
-        load_name = f"{start_at:.0f}-{spell.name}-load"
-        meter_names = [f"{start_at:.0f}-{part}-meter" for part in spell.parts]
-        ticks, churn, cpu_before = [], None, tools_cpu_s()
+        start_at = max(agreed_at + spell.lead_s, time.time() + spell.least_lead_s)
+        edges = [start_at + second for second in spell.edges]
+        # By the second of the spell in which they begin.
+        load_names = {0: f"{start_at:.0f}-{spell.name}-load"}
+        meter_names = [f"{start_at:.0f}-{part.name}-meter" for part in spell.parts]
+        readings, churn, cpu_before = [], None, tools_cpu_s()
         try:
             with Programs(self._work) as programs:
-                generators = [self._generator(programs, load_name, *mix, *period, *timing, *self._own_shard())]
-                for name, edge in zip(meter_names, edges, strict=False):
-                    generators += [self._generator(programs, name, *silence, "--start-at", edge - reading_s, *timing)]
+                mix = (*self._mix(spell.search_share, spell.publish_share), "--hot-change", spell.hot_change)
+                generators = [self._generator(programs, load_names[0], *mix, *period(start_at, spell.edges[-1]))]
+                for part, meter_name, second in zip(spell.parts, meter_names, spell.edges, strict=False):
+                    silence = ("--searches", 0, "--publishes", 0, "--removals", 0, "--spread-readings", spell.reading_s)
+                    timing = period(start_at + second - spell.reading_s, part.seconds)
+                    generators += [self._generator(programs, meter_name, *silence, *timing)]
+                    if part.flood:
+                        name = load_names[second] = f"{start_at:.0f}-{part.name}-load"
+                        flood = (*self._mix(part.flood, part.flood), *period(start_at + second, part.seconds))
+                        generators += [self._generator(programs, name, *flood)]
                 if spell.churn:
                     pace = ("--percent-an-hour", spell.churn, "--duration", edges[-1] - time.time())
                     churn = programs.start(
                         "churn", options.peer_program, "cluster", "churn", "--dir", options.dir, *pace
                     )
                 for edge in edges:
-                    ticks.append(ticks_at(edge))
+                    readings.append(kernel_reading_at(edge, self.network))
                 for program in (*generators, *filter(None, [churn])):
                     program.ends_by(edges[-1] + TIME_TO_FINISH_S)
         finally:
-            report |= self._digest_spell(spell, load_name, meter_names, ticks)
-            report["tools_cpu_share"] = (tools_cpu_s() - cpu_before) / (options.warm_up + spell.seconds)
+            report |= self._digest_spell(spell, load_names, meter_names, readings)
+            report["tools_cpu_share"] = (tools_cpu_s() - cpu_before) / spell.edges[-1]
             if churn:
                 events = churn.output()
                 report["churn"] = {word: events.count(word) for word in ("was killed", "has left", "failed")}
         if "parts" not in report:
             raise generators[0].failure()
+        for generator in generators:
+            if generator.name in load_names.values() and self._saved(generator.name) is None:
+                raise generator.failure()
 
     def check(self, report: Report) -> None:
         """Checks a sample of the preload and of what this machine published, and all that it removed."""
@@ -196,6 +178,12 @@ class Machine:
     def _own_shard(self) -> tuple[object, ...]:
         return ("--shard", f"{self._options.index}/{len(self._options.hosts)}")
 
+    def _mix(self, search_share: float, publish_share: float) -> tuple[object, ...]:
+        options = self._options
+        publishes = publish_share * options.publishes
+        rates = ("--searches", search_share * options.searches, "--publishes", publishes)
+        return (*rates, "--removals", options.removal_share * publishes, "--no-readings", *self._own_shard())
+
     def _report_file(self, name: str) -> Path:
         return self._work / f"{name}.json"
 
@@ -214,21 +202,32 @@ class Machine:
             generator = self._generator(programs, name, *arguments, *pace)
             generator.succeed_within(SLOWEST_PASS * images / rate + patience + TIME_TO_FINISH_S)
 
-    def _digest_spell(self, spell: Spell, load_name: str, meter_names: list[str], ticks: list[list[int]]) -> Report:
-        if (load := self._saved(load_name)) is None:
+    def _digest_spell(
+        self, spell: Spell, load_names: dict[int, str], meter_names: list[str], readings: list[KernelReading]
+    ) -> Report:
+        loads = {begin: load for begin, name in load_names.items() if (load := self._saved(name))}
+        if 0 not in loads:
             return {}
-        warm_up, length = self._options.warm_up, spell.part_seconds
-        counted = load["timeline"][warm_up:]
+
+        def seconds_in(first: int, end: int) -> list[Any]:
+            """Of all the generators' timelines."""
+            spans = (load["timeline"][max(first - at, 0) : max(end - at, 0)] for at, load in loads.items())
+            return [second for span in spans for second in span]
+
         parts = {}
-        for place, (name, meter_name) in enumerate(zip(spell.parts, meter_names, strict=True)):
-            seconds = min(length, load["seconds"] - warm_up - place * length)
-            if seconds > 0:
-                part = parts[name] = digests.requests_in(counted[place * length : (place + 1) * length])
-                part["seconds"] = seconds
+        for place, (part, meter_name) in enumerate(zip(spell.parts, meter_names, strict=True)):
+            first, end = spell.edges[place : place + 2]
+            if (seconds := min(end, loads[0]["seconds"]) - first) > 0:
+                digest = parts[part.name] = digests.requests_in(seconds_in(first, end))
+                digest |= {"seconds": seconds, "share": spell.search_share + part.flood}
                 if meter := self._saved(meter_name):
-                    part |= digests.usage_in(meter)
-                    save_readings(self._options.out / f"peers-{self._options.index}-{name}.csv.xz", meter["peers"])
-                if len(ticks) > place + 1:
-                    part |= busy_shares(ticks[place], ticks[place + 1])
-        digest = {"parts": parts, "share": spell.search_share, **digests.checks_in(load)}
-        return digest | ({"timeline": digests.coarse_timeline(counted)} if len(spell.parts) > 1 else {})
+                    digest |= digests.usage_in(meter)
+                    save_readings(self._options.out / f"peers-{self._options.index}-{part.name}.csv.xz", meter["peers"])
+                if len(readings) > place + 1:
+                    digest |= readings[place + 1].usage_since(readings[place])
+        report: Report = {"parts": parts, **digests.checks_in(*loads.values())}
+        if step_s := spell.timeline_step_s:
+            firsts = range(spell.warm_up, spell.edges[-1], step_s)
+            steps = [digests.step_of_timeline(seconds_in(first, first + step_s)) for first in firsts]
+            report |= {"timeline": steps, "timeline_step_s": step_s}
+        return report

@@ -25,12 +25,20 @@ Report = dict[str, Any]
 Verdict = dict[str, Any]
 # Gets the reports by machine. Only machine 0 calls it.
 Judge = Callable[[dict[int, Report]], Verdict]
+# Whether these reports would do for a verdict.
+Quorum = Callable[[dict[int, Report]], bool]
 
 LONGEST_POLL_S = 15
 RETRY_PAUSE_S = 0.5
 # For machines that were expected to fail, once all the others have come.
 SHORT_WAIT_S = 10
+# For the slowest machines, once a quorum has come.
+GRACE_S = 2
 MOST_REPORT_BYTES = 4 << 20
+
+
+def never(_: dict[int, Report]) -> bool:
+    return False
 
 
 class LostTouch(Exception):
@@ -38,7 +46,9 @@ class LostTouch(Exception):
 
 
 class Meetings(Protocol):
-    def meet(self, name: str, report: Report, judge: Judge, may_be_lost: Collection[int] = ()) -> Verdict: ...
+    def meet(
+        self, name: str, report: Report, judge: Judge, may_be_lost: Collection[int] = (), quorum: Quorum = never
+    ) -> Verdict: ...
 
     def close(self) -> None: ...
 
@@ -48,7 +58,10 @@ def password_from(secret: bytes) -> str:
 
 
 class Chair:
-    """Machine 0's side. It waits for a silent machine once, and again only after it has been heard from."""
+    """Machine 0's side. It waits for a silent machine once, and again only after it has been heard from.
+
+    A meeting with a quorum does not wait for the slowest machines, nor give them up. They get the verdict later.
+    """
 
     def __init__(self, address: tuple[str, int], password: str, machines: int, patience_s: float) -> None:
         self.password = password
@@ -66,14 +79,21 @@ class Chair:
         self._server = Server(address, self)
         threading.Thread(target=self._server.serve_forever, daemon=True).start()
 
-    def meet(self, name: str, report: Report, judge: Judge, may_be_lost: Collection[int] = ()) -> Verdict:
+    def meet(
+        self, name: str, report: Report, judge: Judge, may_be_lost: Collection[int] = (), quorum: Quorum = never
+    ) -> Verdict:
         self.take(name, 0, report)
         with self._heard:
-            came = self._reports[name].keys()
-            self._heard.wait_for(lambda: self._awaited.difference(may_be_lost) <= came, self._patience_s)
-            self._heard.wait_for(lambda: self._awaited.intersection(may_be_lost) <= came, SHORT_WAIT_S)
-            reports = dict(self._reports[name])
-            self._awaited = set(reports)
+            came = self._reports[name]
+            self._heard.wait_for(
+                lambda: self._awaited.difference(may_be_lost) <= came.keys() or quorum(came), self._patience_s
+            )
+            if quorum(came):
+                self._heard.wait_for(lambda: self._awaited <= came.keys(), GRACE_S)
+            else:
+                self._heard.wait_for(lambda: self._awaited.intersection(may_be_lost) <= came.keys(), SHORT_WAIT_S)
+                self._awaited = set(came)
+            reports = dict(came)
         verdict = judge(reports)
         with self._decided:
             self._verdicts[name], self._last = verdict, name
@@ -183,7 +203,9 @@ class Member:
         self._machine = machine
         self._patience_s = patience_s
 
-    def meet(self, name: str, report: Report, judge: Judge, may_be_lost: Collection[int] = ()) -> Verdict:
+    def meet(
+        self, name: str, report: Report, judge: Judge, may_be_lost: Collection[int] = (), quorum: Quorum = never
+    ) -> Verdict:
         self._ask("PUT", name, zlib.compress(json.dumps(report).encode()))
         while not (answer := self._ask("GET", name)):
             pass

@@ -9,7 +9,8 @@ from many_peers import PEERS_ON_A_MACHINE, PUBLISHES_EACH, SEARCHES_EACH
 
 from local_network import PROGRAM
 
-STEPS = ("floor", "found", "preload", "idle", "rise", "searches", "main", "check", "stop")
+STEPS = ("floor", "found", "preload", "idle", "rise", "searches", "sudden", "main", "overload", "check", "stop")
+DEFAULT_STEPS = [step for step in STEPS if step not in ("sudden", "overload")]
 DEFAULT_BASE_PORT = 7100
 SHORTEST_SECRET = 16
 
@@ -39,6 +40,8 @@ class Options:
     publishes: float
     removal_share: float
     share: float
+    sudden_shares: list[float]
+    overload: float
     hot_change: float
     churn: float
     sample: int
@@ -48,6 +51,8 @@ class Options:
     idle_seconds: int
     rise_seconds: int
     main_seconds: int
+    overload_seconds: int
+    rest_seconds: int
     warm_up: int
     patience: float
     founding_patience: float
@@ -70,6 +75,10 @@ def indexes(text: str) -> list[int]:
     """Reads a list such as 3,7,10-19."""
     spans = [part.split("-") for part in text.split(",") if part]
     return [index for span in spans for index in range(int(span[0]), int(span[-1]) + 1)]
+
+
+def shares(text: str) -> list[float]:
+    return [float(share) for share in text.split(",")]
 
 
 def existing_file(name: str) -> Path:
@@ -97,7 +106,12 @@ def make_parser() -> argparse.ArgumentParser:
     add("--out", type=Path, required=True, help="for this machine's figures, and at machine 0 the summary")
     add("--secret-file", type=existing_file, required=True, help="the same on every machine")
     add("--seed-file", type=Path, help="from `mosaic load seed`, at machine 0; without it, machine 0 trains one")
-    add("--steps", type=lambda text: text.split(","), default=",".join(STEPS), help="they always run in this order")
+    add(
+        "--steps",
+        type=lambda text: text.split(","),
+        default=",".join(DEFAULT_STEPS),
+        help=f"some of {','.join(STEPS)}, which run in that order",
+    )
     add("--faulted", type=indexes, default="", help="machines that the main spell does not count, as in 3,7,10-19")
     add("--peers", type=positive, default=PEERS_ON_A_MACHINE, help="on each machine")
     add("--peer-program", type=existing_file, default=PROGRAM, help="another version of mosaic, for the peers alone")
@@ -108,7 +122,9 @@ def make_parser() -> argparse.ArgumentParser:
     add("--searches", type=float, help="a second at each machine, at the whole load; by default its peers' share")
     add("--publishes", type=float, help="likewise")
     add("--removal-share", type=float, default=0.05, help="removals over publishes")
-    add("--share", type=float, default=1, help="of the whole load, for `searches` and `main` without `rise`")
+    add("--share", type=float, default=1, help="of the whole load, for the later steps without `rise`")
+    add("--sudden-shares", type=shares, default="1,1,1", help="of the whole load: a spell for each, begun at once")
+    add("--overload", type=float, default=3, help="the flood, as a multiple of the load before and after it")
     add("--hot-change", type=float, default=120, help="seconds of the main spell after which other words are hot")
     add("--churn", type=float, default=3, help="percent of the peers an hour, in the main spell")
     add("--sample", type=positive, default=10, help="preloaded images that each machine checks, and as many new ones")
@@ -118,9 +134,11 @@ def make_parser() -> argparse.ArgumentParser:
     add = parser.add_argument_group("seconds").add_argument
     add("--floor-seconds", type=positive, default=20, help="of bare datagrams")
     add("--idle-seconds", type=positive, default=20, help="without load")
-    add("--rise-seconds", type=positive, default=30, help="of each step up, and of searches alone")
+    add("--rise-seconds", type=positive, default=30, help="of each spell with load but the main one")
     add("--main-seconds", type=positive, default=600, help="of both halves together")
-    add("--warm-up", type=int, default=10, help="of uncounted load before each spell")
+    add("--overload-seconds", type=positive, default=20, help="of the flood")
+    add("--rest-seconds", type=int, default=15, help="before each sudden spell, and after the overload")
+    add("--warm-up", type=int, default=10, help="of uncounted load before each spell but a sudden one")
     add("--patience", type=float, default=120, help="for which machine 0 waits for the others, and for repairs")
     add("--founding-patience", type=float, default=600, help="for the peers to be ready, and again for the seed")
     return parser
@@ -145,6 +163,8 @@ def parse_options() -> Options:
         (options.index not in machines, f"--index counts from 0, and there are {len(machines)} hosts"),
         (not set(options.faulted) <= set(machines[1:]), "--faulted takes places among the hosts, but not machine 0"),
         (options.main_seconds % 2, "--main-seconds must be even, since the spell has two halves"),
+        (min(options.sudden_shares) <= 0, "--sudden-shares must be above 0"),
+        (options.overload <= 1, "--overload must be above 1"),
         (options.publishes <= 0, "--publishes must be above 0, since it also sets the pace of the preload"),
         (seed_is_missing, f"there is no file {options.seed_file}"),
         (len(options.secret_file.read_bytes().strip()) < SHORTEST_SECRET, "the secret needs 16 characters or more"),

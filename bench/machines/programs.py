@@ -24,10 +24,16 @@ def raise_stopped(*_: object) -> NoReturn:
 
 class Program:
     def __init__(self, log: Path, command: tuple[object, ...]) -> None:
+        self.name = log.stem
         self._log = log
         with log.open("w") as output:
+            # Linux shares the cores among sessions. In one session, all generators would get what one peer gets.
             self.process = subprocess.Popen(
-                [str(word) for word in command], stdin=subprocess.DEVNULL, stdout=output, stderr=subprocess.STDOUT
+                [str(word) for word in command],
+                stdin=subprocess.DEVNULL,
+                stdout=output,
+                stderr=subprocess.STDOUT,
+                start_new_session=True,
             )
 
     def ends_by(self, unix_time: float) -> bool:
@@ -40,7 +46,7 @@ class Program:
 
     def failure(self) -> StepFailed:
         ending = "took too long" if self.process.returncode is None else f"ended with {self.process.returncode}"
-        return StepFailed(f"{self._log.stem} {ending}: {self.output()[-CHARACTERS_QUOTED:].strip()}")
+        return StepFailed(f"{self.name} {ending}: {self.output()[-CHARACTERS_QUOTED:].strip()}")
 
     def succeed_within(self, seconds: float) -> str:
         """Returns its output, or raises StepFailed."""

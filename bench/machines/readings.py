@@ -7,6 +7,8 @@ from pathlib import Path
 
 # By peer, and then by metric.
 Readings = Mapping[str, Mapping[str, float]]
+# A peer has too few requests for these to say anything, and they would fill the table.
+ONLY_SUMMED = ("mosaic_search_phases_total{", "mosaic_publish_phases_total{", "mosaic_last_lookups_total{")
 
 
 def save_readings(file: Path, readings: Readings) -> None:
@@ -15,4 +17,5 @@ def save_readings(file: Path, readings: Readings) -> None:
         table = csv.writer(text)
         table.writerow(["metric", *readings])
         for metric in sorted({metric for values in readings.values() for metric in values}):
-            table.writerow([metric, *(f"{values.get(metric, 0):.3g}" for values in readings.values())])
+            if not metric.startswith(ONLY_SUMMED):
+                table.writerow([metric, *(f"{values.get(metric, 0):.3g}" for values in readings.values())])

@@ -14,12 +14,16 @@ from pathlib import Path
 from typing import Any
 
 from machines import figures
-from machines.digests import TIMELINE_STEP_S, added
+from machines.digests import Digest, added
 from machines.figures import Figures
 from machines.meetings import Report
+from machines.spells import FLOOD, FLOORS, RISE
+from machines.time_table import Limit, time_table
 
-RISE = {"quarter": 0.25, "half": 0.5, "whole": 1.0}
-SPELLS = ("idle", *RISE, "again", "searches", "main")
+# Faulted machines count in no figure from the main spell on.
+FROM_THE_FAULTS_ON = ("main", "overload", "rested")
+# Smaller networks are to be even. In larger ones a load is a problem only when it hurts.
+LARGE_FROM_PEERS = 1000
 MOST_REPAIR_S = 60
 PROBLEMS_SHOWN = 12
 
@@ -31,18 +35,25 @@ class Row:
     style: str = ".1f"
     at_most: float | None = None
     at_least: float | None = None
+    # Whether its target holds in a flood, where the others' do not.
+    in_a_flood: bool = False
 
 
-def rows(p99_target: float) -> list[Row]:
+def rows(p99_target: float, is_large: bool) -> list[Row]:
     return [
         Row("share of the whole load", "share", "g"),
         Row("seconds", "seconds", ".0f"),
         Row("machines counted", "machines", "d"),
+        Row("  starved: the host took over a third", "starved_machines", "d"),
         Row("peers measured", "peers", "d"),
         Row("peers that died, joined or were mute", "peers_unmeasured", "d"),
         Row("searches a second", "search_rate"),
-        Row("  complete", "search_complete", ".3%", at_least=0.999),
-        Row("  p50, ms", "search_p50"),
+        Row("  complete", "search_complete", ".3%", at_least=0.99),
+        Row("  without starved machines", "search_unstarved_complete", ".3%", at_least=0.999),
+        Row("  of those that were not busy", "search_admitted_complete", ".3%", at_least=0.95, in_a_flood=True),
+        Row("  busy", "search_busy", ".3%"),
+        Row("  p99 of those, ms", "search_busy_p99", at_most=300, in_a_flood=True),
+        Row("  p50, ms", "search_p50", at_most=35),
         Row("  p99, ms", "search_p99"),
         Row("  p99.9, ms", "search_p999"),
         Row("  p99 if only complete ones count", "search_strict_p99", at_most=p99_target),
@@ -51,22 +62,25 @@ def rows(p99_target: float) -> list[Row]:
         Row("  confirmed for want of a proof", "confirmed", ".3%", at_most=0.001),
         Row("  hard recall@1", "hard_recall", ".3f"),
         Row("publishes a second", "publish_rate"),
-        Row("  acknowledged", "publish_complete", ".3%", at_least=0.999),
+        Row("  acknowledged", "publish_complete", ".3%", at_least=0.99),
+        Row("  without starved machines", "publish_unstarved_complete", ".3%", at_least=0.999),
         Row("  p50, ms", "publish_p50", ".0f"),
         Row("  p99 if only acknowledged ones count", "publish_strict_p99", ".0f", at_most=3000),
         Row("  p99.9, ms", "publish_p999", ".0f"),
         Row("removals a second", "remove_rate"),
         Row("  acknowledged", "remove_complete", ".3%"),
-        Row("wrong answers in the spell", "wrong", "d", at_most=0),
+        Row("wrong answers in the spell", "wrong", "d", at_most=0, in_a_flood=True),
         Row("a peer's second: CPU, ms", "cpu_ms", ".2f"),
         Row("  datagrams", "datagrams"),
+        Row("  datagrams at the median machine", "datagrams_median", at_most=35),
         Row("  bytes", "bytes", ".0f"),
         Row("private memory: most, MiB", "most_mib", at_most=64),
         Row("  mean", "mean_mib"),
-        Row("busiest over mean: CPU", "busiest_cpu", ".2f", at_most=2),
-        Row("  lookups", "busiest_lookups", ".2f", at_most=2),
+        Row("busiest over mean: CPU", "busiest_cpu", ".2f", at_most=None if is_large else 2),
+        Row("  lookups", "busiest_lookups", ".2f", at_most=None if is_large else 2),
         Row("  postings", "busiest_postings", ".2f", at_most=2),
-        Row("  CPU, over its own machine's mean", "busiest_cpu_at_home", ".2f"),
+        Row("  CPU, over its own machine's mean", "busiest_cpu_at_home", ".2f", at_most=3 if is_large else None),
+        Row("busiest peer's lookups a second", "busiest_lookup_rate", ".0f", at_most=250 if is_large else None),
         Row("machines busy: median", "busy_median", ".0%"),
         Row("  worst", "busy_worst", ".0%"),
         Row("  worst share stolen by a host", "stolen_worst", ".0%"),
@@ -86,7 +100,8 @@ def mark(passed: bool) -> str:
 def cell(row: Row, part: str, of_part: Figures) -> str:
     value = of_part.get(row.key)
     verdict = ""
-    if value is not None and of_part.get("share") and (row.at_most, row.at_least) != (None, None):
+    has_target = (row.at_most, row.at_least) != (None, None) and (part != FLOOD or row.in_a_flood)
+    if value is not None and of_part.get("share") and has_target:
         doubled = 2 if (part, row.key) == ("faulty", "search_strict_p99") else 1
         verdict = mark((row.at_least or 0) <= value <= (math.inf if row.at_most is None else doubled * row.at_most))
     return f"{shown(value, row.style):>10} {verdict:4}"
@@ -102,32 +117,44 @@ class Summary:
     def __init__(self, settings: Report) -> None:
         self._settings = settings
         self.parts: dict[str, Figures] = {}
-        self._timeline: list[Figures] = []
+        self._digests: dict[str, dict[int, Digest]] = {}
+        # By spell, and then by the second in which each step begins.
+        self._timelines: dict[str, dict[int, Figures]] = {}
+        self._reports_added: dict[str, int] = {}
+
+    def update(self, steps: dict[str, dict[int, Report]]) -> None:
+        """Takes in new steps, and reports that have come late."""
+        for step, reports in steps.items():
+            if self._reports_added.get(step) != len(reports):
+                self._reports_added[step] = len(reports)
+                self.add(step, reports)
 
     def add(self, step: str, reports: dict[int, Report]) -> None:
-        if step == "floor":
+        if step in FLOORS:
             self.parts[step] = figures.floor_figures(reports)
-        elif step == "main":
-            self.parts |= figures.spell_figures(reports, self._settings["faulted"])
-            self._timeline = figures.timeline_figures(reports, self._settings["faulted"])
-        elif step in SPELLS:
-            self.parts |= figures.spell_figures(reports)
+            return
+        faulted = self._settings["faulted"] if step in FROM_THE_FAULTS_ON else ()
+        self.parts |= figures.spell_figures(reports, faulted)
+        self._digests |= figures.digests_by_part(reports, faulted)
+        if step_s := max(report.get("timeline_step_s", 0) for report in reports.values()):
+            self._timelines[step] = {i * step_s: of for i, of in enumerate(figures.timeline_figures(reports, faulted))}
 
     def was_carried(self, part: str) -> bool:
         return part in self.parts and figures.is_healthy(self.parts[part], self._settings["healthy_share"])
 
     def write(self, folder: Path, steps: dict[str, dict[int, Report]]) -> None:
         (folder / "summary.txt").write_text(self.text(steps))
-        (folder / "summary.json").write_text(json.dumps({"parts": self.parts, "timeline": self._timeline}))
+        (folder / "summary.json").write_text(json.dumps({"parts": self.parts, "timelines": self._timelines}))
 
     def text(self, steps: dict[str, dict[int, Report]]) -> str:
         sections = [
             self._course(steps),
             self._table(),
+            time_table({part: digests.values() for part, digests in self._digests.items()}, self._limits()),
             [*self._costs(), *self._main_spell(steps.get("main", {})), *self._checks(steps)],
             self._worst_machines(),
             self._problems(steps),
-            self._timeline_table(),
+            *(timeline_table(spell, steps) for spell, steps in self._timelines.items()),
         ]
         return "\n\n".join("\n".join(line.rstrip() for line in lines) for lines in sections if lines) + "\n"
 
@@ -135,7 +162,12 @@ class Summary:
         lines = [f"{self._settings['machines']} machines; faulted: {few(self._settings['faulted']) or 'none'}"]
         for step in ("found", "preload"):
             if seconds := [report["seconds"] for report in steps.get(step, {}).values() if "seconds" in report]:
-                lines.append(f"{step}: {len(seconds)} machines were done within {max(seconds):.0f} s")
+                seconds.sort()
+                half, most, last = (seconds[math.ceil(share * len(seconds)) - 1] for share in (0.5, 0.9, 1))
+                lines.append(
+                    f"{step}: of {len(seconds)} machines, half were done after {half:.0f} s, 90% after {most:.0f} s "
+                    f"and the last after {last:.0f} s"
+                )
         if seed := steps.get("seed", {}).get(0):
             lines.append("seed: {words} words were at {settled} of {peers} peers after {seconds:.0f} s".format(**seed))
         if RISE.keys() & steps.keys():
@@ -147,14 +179,27 @@ class Summary:
         if not self.parts:
             return []
         lines = [f"{'':38}{'target':>8}" + "".join(f"{part:>10}     " for part in self.parts)]
-        for row in rows(self._settings["p99_target"]):
+        is_large = any(of_part.get("peers", 0) >= LARGE_FROM_PEERS for of_part in self.parts.values())
+        for row in rows(self._settings["p99_target"], is_large):
             target = row.at_least if row.at_most is None else row.at_most
             cells = "".join(cell(row, part, of_part) for part, of_part in self.parts.items())
             lines.append(f"{row.title:38}{'' if target is None else shown(target, row.style):>8}{cells}")
         return lines
 
+    def _limits(self) -> dict[str, Limit]:
+        """A search takes a bare one. A publish takes two, each with a sync: for its record, and then its postings."""
+        floor = self.parts.get("floor", {})
+        search, sync = ([floor.get(f"{kind}_{name}") or 0 for name in ("p50", "p99")] for kind in ("search", "sync"))
+        publish = (2 * (trip + saving) for trip, saving in zip(search, sync, strict=True))
+        return {"search": Limit(*search), "publish": Limit(*publish)} if all(search) else {}
+
     def _costs(self) -> list[str]:
-        lines = []
+        lines = [
+            f"{name}: bare processes, whose searches each wait for {floor.fan_out}, and {floor.chatter} other requests "
+            "a second"
+            for name, floor in FLOORS.items()
+            if name in self.parts
+        ]
         if floor := self.parts.get("floor"):
             lines.append(f"a bare sync: p50 {shown(floor['sync_p50'])} ms, p99 {shown(floor['sync_p99'])} ms")
         if alone := self.parts.get("searches"):
@@ -216,7 +261,7 @@ class Summary:
         silences, problems = [], []
         for step, reports in steps.items():
             silent = [machine for machine in range(self._settings["machines"]) if machine not in reports]
-            if silent and step in ("start", "found", "preload", *SPELLS, "check"):
+            if silent and not step.startswith(("survey", "seed", "end")):
                 silences.append(f"{step}: no report from {len(silent)} machines: {few(silent)}")
             for machine, report in sorted(reports.items()):
                 own = report.get("problems", []) + ([report["error"]] if "error" in report else [])
@@ -224,14 +269,18 @@ class Summary:
         left_out = len(problems) - PROBLEMS_SHOWN
         return silences + problems[:PROBLEMS_SHOWN] + ([f"and {left_out} more problems"] if left_out > 0 else [])
 
-    def _timeline_table(self) -> list[str]:
-        styles = {"complete": ".2%", "p50": ".0f", "p99": ".0f"}
-        columns = [(f"{kind}_{name}", style) for kind in ("search", "publish") for name, style in styles.items()]
-        lines = [
-            f"{place * TIMELINE_STEP_S:10}" + "".join(f"{shown(step[key], style):>18}" for key, style in columns)
-            for place, step in enumerate(self._timeline)
-        ]
-        return ["main spell" + "".join(f"{key.replace('_', ' '):>18}" for key, _ in columns), *lines] if lines else []
+
+def timeline_table(spell: str, steps: dict[int, Figures]) -> list[str]:
+    styles = {"complete": ".2%", "busy": ".1%", "p50": ".0f", "p99": ".0f"}
+    columns = [(f"{kind}_{name}", style) for kind in ("search", "publish") for name, style in styles.items()]
+    heads = (kind if name == "complete" else name for kind in ("search", "publish") for name in styles)
+    return [
+        f"{spell + ', s':12}" + "".join(f"{head:>9}" for head in heads),
+        *(
+            f"{second:12}" + "".join(f"{shown(step[key], style):>9}" for key, style in columns)
+            for second, step in steps.items()
+        ),
+    ]
 
 
 def wrong_answers(steps: dict[str, dict[int, Report]]) -> int:
@@ -250,8 +299,7 @@ def main() -> None:
         for step, report in record["steps"].items():
             steps[step][record["index"]] = report
     summary = Summary(record["settings"])
-    for step, reports in steps.items():
-        summary.add(step, reports)
+    summary.update(steps)
     print(summary.text(steps), end="")
 
 

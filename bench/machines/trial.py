@@ -1,5 +1,6 @@
 """The order of the steps, and what machine 0 decides between them."""
 
+import functools
 import gzip
 import itertools
 import json
@@ -8,16 +9,19 @@ from collections.abc import Callable, Collection
 
 from local_network import CommandFailed
 from machines.digests import added
-from machines.machine import Machine, Spell
+from machines.machine import Machine
 from machines.meetings import Chair, Judge, Meetings, Member, Report, Verdict, password_from
 from machines.options import STEPS, Options
 from machines.programs import StepFailed
 from machines.repairs import RepairWatch
-from machines.summary import RISE, Summary, wrong_answers
+from machines.spells import FLOOD, FLOORS, RISE, Part, Spell
+from machines.summary import Summary, wrong_answers
 
 # Of the hosts. With fewer, the figures would be of another network or another load.
 LEAST_SHARE_AT_WORK = 0.9
-STEPS_THAT_MAY_FAIL = ("floor", "main", "check")
+STEPS_THAT_MAY_FAIL = (*FLOORS, "main", "overload", "rested", "check", "end")
+# After a flood, requests must succeed again within this time.
+CALMING_S = 5
 # Of the peers. Once so many have the seed, the others get only the usual patience.
 SEED_NEARLY_EVERYWHERE = 0.99
 SEED_SURVEY_PAUSE_S = 1
@@ -100,6 +104,8 @@ class Trial:
             for step in STEPS[:-1]:
                 if step in steps:
                     getattr(self, f"_{step}")()
+            # For the reports that came too late for their own meetings.
+            self._step("end", lambda _: None, may_be_lost=self._options.faulted)
             if self._chair:
                 print(self._summary.text(self._steps()), flush=True)
             return self._all_right
@@ -109,7 +115,9 @@ class Trial:
                 self._machine.stop()
 
     def _floor(self) -> None:
-        self._step("floor", lambda report: self._machine.measure_floor(report, self._present, self._next_at))
+        # Each meeting waits for all, since a machine that is late would count as lost datagrams at the others.
+        for name, traffic in FLOORS.items():
+            self._step(name, functools.partial(self._machine.measure_floor, traffic, self._present, self._next_at))
 
     def _found(self) -> None:
         def found(report: Report) -> None:
@@ -148,12 +156,12 @@ class Trial:
                 raise Abandoned("the preload is not whole")
 
     def _idle(self) -> None:
-        self._spell(Spell("idle", ("idle",), self._options.idle_seconds, 0, 0))
+        self._spell(Spell("idle", (Part("idle", self._options.idle_seconds),), 0, 0, self._options.warm_up))
 
     def _rise(self) -> None:
         self._share = 0
         for name, share in RISE.items():
-            if not self._spell(Spell(name, (name,), self._options.rise_seconds, share, share)):
+            if not self._spell(self._steady(name, share, share)):
                 say(f"the rise ends here; the highest load carried is {self._share:g} of the whole")
                 return self._recover()
             self._share = share
@@ -163,21 +171,31 @@ class Trial:
         options, share = self._options, self._share
         if share:
             self._step("rest", lambda _: time.sleep(options.idle_seconds))
-            if not self._spell(Spell("again", ("again",), options.rise_seconds, share, share)):
+            if not self._spell(self._steady("again", share, share)):
                 say("the network has not recovered, so it gets no more load")
                 self._share = 0
 
     def _searches(self) -> None:
         if self._share:
-            self._spell(Spell("searches", ("searches",), self._options.rise_seconds, self._share, 0))
+            self._spell(self._steady("searches", self._share, 0))
+
+    def _sudden(self) -> None:
+        """Each load begins after a rest, and counts from its first second."""
+        options = self._options
+        for number, share in enumerate(options.sudden_shares, start=1):
+            part = Part(f"sudden{number}", options.rise_seconds)
+            self._spell(Spell(part.name, (part,), share, share, rest_s=options.rest_seconds, timeline_step_s=5))
 
     def _main(self) -> None:
         options, share = self._options, self._share
         if not share:
             return
         half = options.main_seconds // 2
-        spell = Spell("main", ("calm", "faulty"), half, share, share, options.hot_change, options.churn)
-        faults_from = self._next_at + options.warm_up + half
+        halves = (Part("calm", half), Part("faulty", half))
+        spell = Spell(
+            "main", halves, share, share, options.warm_up, options.hot_change, options.churn, timeline_step_s=10
+        )
+        faults_from = self._next_at + spell.lead_s + spell.edges[1]
         say(
             f"main spell: calm from {faults_from - half:.0f}, faulty from {faults_from:.0f} to {faults_from + half:.0f}"
         )
@@ -192,7 +210,21 @@ class Trial:
                 finally:
                     report["repairs"] = watch.findings()
 
-        self._step("main", run_and_watch, may_be_lost=options.faulted)
+        self._step("main", run_and_watch, may_be_lost=options.faulted, is_hasty=True)
+
+    def _overload(self) -> None:
+        options, share = self._options, self._share
+        if not share:
+            return
+        parts = (
+            Part("before", options.overload_seconds),
+            Part(FLOOD, options.overload_seconds, flood=(options.overload - 1) * share),
+            Part("calming", min(CALMING_S, options.overload_seconds)),
+            Part("after", options.rise_seconds),
+        )
+        self._spell(Spell("overload", parts, share, share, options.warm_up, timeline_step_s=2), options.faulted)
+        rested = Part("rested", options.idle_seconds)
+        self._spell(Spell("rested", (rested,), 0, 0, rest_s=options.rest_seconds), options.faulted)
 
     def _check(self) -> None:
         verdict = self._step(
@@ -203,21 +235,35 @@ class Trial:
         )
         self._all_right &= verdict["passed"]
 
-    def _spell(self, spell: Spell) -> bool:
+    def _steady(self, name: str, search_share: float, publish_share: float) -> Spell:
+        options = self._options
+        return Spell(name, (Part(name, options.rise_seconds),), search_share, publish_share, options.warm_up)
+
+    def _spell(self, spell: Spell, may_be_lost: Collection[int] = ()) -> bool:
         """Returns whether the network carried it."""
         verdict = self._step(
             spell.name,
             lambda report: self._machine.run_spell(report, spell, self._next_at),
             lambda _: {"carried": self._summary.was_carried(spell.name)},
+            may_be_lost,
+            is_hasty=True,
         )
         return bool(verdict["carried"])
 
     def _step(
-        self, name: str, work: Callable[[Report], None], judge: Judge = no_verdict, may_be_lost: Collection[int] = ()
+        self,
+        name: str,
+        work: Callable[[Report], None],
+        judge: Judge = no_verdict,
+        may_be_lost: Collection[int] = (),
+        is_hasty: bool = False,
     ) -> Verdict:
-        """Does this machine's part, and returns when the others have done theirs. Its failure is only reported."""
+        """Does this machine's part, and returns when the others have done theirs. Its failure is only reported.
+
+        A hasty step goes on without the slowest machines, whose reports count once they come.
+        """
         report: Report = {}
-        is_kept = not name.startswith("survey")
+        is_kept = not name.startswith(("survey", "end"))
         if is_kept:
             say(name)
             self._own_reports[name] = report
@@ -229,7 +275,11 @@ class Trial:
         finally:
             self._save_own_reports()
         verdict = self._meetings.meet(
-            name, report, lambda got: self._decide(name, got, judge, may_be_lost), may_be_lost
+            name,
+            report,
+            lambda got: self._decide(name, got, judge, may_be_lost),
+            may_be_lost,
+            lambda got: is_hasty and self._are_enough(got, may_be_lost),
         )
         if not verdict["enough"]:
             raise Abandoned(f"too few machines did their part of `{name}`; machine 0's summary has the reasons")
@@ -237,13 +287,15 @@ class Trial:
         self._all_right &= verdict["wrong"] == 0
         return verdict
 
+    def _are_enough(self, reports: dict[int, Report], may_be_lost: Collection[int]) -> bool:
+        return len({*at_work(reports), *may_be_lost}) >= LEAST_SHARE_AT_WORK * self._machines
+
     def _decide(self, name: str, reports: dict[int, Report], judge: Judge, may_be_lost: Collection[int]) -> Verdict:
-        self._summary.add(name, reports)
         steps = self._steps()
+        self._summary.update(steps)
         self._summary.write(self._options.out, steps)
-        working = {*at_work(reports), *may_be_lost}
         # Only machine 0 can import the seed.
-        enough = len(working) >= LEAST_SHARE_AT_WORK * self._machines and (name != "found" or 0 in working)
+        enough = self._are_enough(reports, may_be_lost) and (name != "found" or 0 in at_work(reports))
         return judge(reports) | {
             "enough": enough or name in STEPS_THAT_MAY_FAIL,
             "wrong": wrong_answers(steps),
