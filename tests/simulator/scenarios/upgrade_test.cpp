@@ -105,14 +105,20 @@ TEST_P(NewWireVersion, InAnyOrderAndWithAnyPausesLosesNothing) {
   };
   for (std::vector<Peer*> old = simulation.cluster.members(); !old.empty();) {
     pause();
-    Peer& peer = *old[random.below(old.size())];
-    std::erase(old, &peer);
-    random.below(3) == 0 ? simulation.cluster.cut_power(peer) : simulation.cluster.terminate({&peer});
+    // Only a group can take a range's majority along, before the old side has replaced its members.
+    std::vector<Peer*> group(random.below(3) == 0 ? 1 + random.below(old.size()) : 1);
+    for (Peer*& peer : group) {
+      peer = old[random.below(old.size())];
+      std::erase(old, peer);
+      random.below(3) == 0 ? simulation.cluster.cut_power(*peer) : simulation.cluster.terminate({peer});
+    }
     if (random.below(2) == 0) {
       pause();
     }
-    upgraded.insert(peer.host.address());
-    simulation.cluster.start(peer);
+    for (Peer* peer : group) {
+      upgraded.insert(peer->host.address());
+      simulation.cluster.start(*peer);
+    }
   }
   simulation.world.fabric().set_filter(nullptr);
   simulation.require_full_recovery();
