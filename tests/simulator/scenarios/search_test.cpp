@@ -727,7 +727,7 @@ TEST_F(SearchingManyWords, AsksTheSameWhateverItFinds) {
 TEST_F(SearchingManyWords, CountsAsFailedAndNotAsPrunedWhenTimeRunsOut) {
   const uint32_t pruned = ask(query)->words.pruned;
   size_t cut_short = 0;
-  for (Duration limit = 100us; limit < 200ms; limit += limit < 1ms ? 10us : limit / 4) {
+  for (Duration limit = 100us; limit < 200ms; limit += limit < 5ms ? 10us : limit / 4) {
     if (const search::Outcome<SearchAnswer> answer = ask(query, {.time_limit = limit})) {
       EXPECT_EQ(answer->words.pruned, pruned);
       cut_short += answer->words.failed > 0 ? 1 : 0;
