@@ -201,8 +201,8 @@ def check_the_way_back(operator: Operator, peer: Peer, old_programs: list[Path])
     operator.stop(peer)
     before = contents()
     for program in old_programs:
-        for options in ([], ["--rejoin"]):
-            done = subprocess.run([program, *peer.command[1:], *options], capture_output=True, text=True, timeout=20)
+        for arguments in (peer.command[1:], [*peer.command[1:], "--rejoin"]):
+            done = subprocess.run([program, *arguments], capture_output=True, text=True, timeout=20)
             require(done.returncode != 0 and "newer version" in done.stderr, f"{program} refuses: {done.stderr}")
     require(contents() == before, "the old programs leave the folder as it is")
     operator.start(peer, PROGRAM)
