@@ -118,7 +118,7 @@ There is one rule. **A holder is late if something has waited for it for the pat
 | a second holder of the team | the same | Suspend it, and let the quickest witness stand in. |
 | three or more | nobody, until they are silent for as long as today | |
 
-- A **stand-in** is a filling holder that waits 20 s before it copies anything. It stores and syncs new writes in their lists, so it is one of the three, and `history` lists it. It becomes a witness again when three serve. The floor of two machines applies to it.
+- A **stand-in** is a filling holder that waits 20 s before it copies anything. It stores and syncs new writes in their lists, so it is one of the three, and `history` lists it. It becomes a witness again when three serve. The floor of two machines applies to it. A witness that has a stale copy to erase is not chosen, or the erasing would take acknowledged writes.
 - A writer whose parcel is overdue sends **the parcel itself** to the range's next holder, in place of today's inquiry. That holder passes it to whoever leads, now or after its own proposal.
 - The first holder forwards a round again in the new epoch, unless it is `only_in_epoch`. It must not count the old epoch's syncs: the returner's catch-up goes by the epoch of a batch.
 - A sender whose **hub** has not answered a patience after its usual time sends the share to the zone's one reserve, which collects for a quarter of the hold. A hub that is itself waiting says so by then.
@@ -229,6 +229,7 @@ About 450 lines are new.
 | the same, and it does not | 1,427,935 |
 | 3 epochs | 25,456,316 |
 | 4 epochs, no restart | 23,962,104 |
+| 4 peers, 3 copies, 2 epochs, 1 restart | 47,050,329 |
 
 It leaves out seven voters, splits, a voter's replacement by another peer (`dating.pml` has that), rival proposals, and all that only costs time: the patience, the account and hubs.
 
