@@ -8,6 +8,10 @@ class MosaicError(Exception):
         super().__init__(message)
         self.code = code
 
+    def __reduce__(self) -> tuple[object, ...]:
+        """A pool of processes pickles it, and would build it again from the message alone."""
+        return type(self), (self.code, str(self)), self.__dict__
+
 
 class Busy(MosaicError):
     """The network stayed busy for as long as the client was patient. A write may still take effect."""
