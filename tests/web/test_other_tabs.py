@@ -79,10 +79,36 @@ def test_a_newer_title_is_shown_before_it_is_replaced(page, network, pair, befor
     page.until(lambda: "Saving" not in page.texts("#mine-status")[0])
     assert saved_titles(network, pair[0]) == ["Newer"]
     assert "Title: “Newer”" in page.one("#edit-status").text
-    page.click("Save")
+    page.click("Replace it with mine")
     page.until_it_says(f"Saved {pair[0]}.")
     assert saved_titles(network, pair[0]) == ["Old" if before == "typed back" else "Mine"]
     assert page.one("#mine-status").text == f"Saved {pair[0]}."
+
+
+def test_a_second_press_of_enter_replaces_no_newer_title(page, network, pair):
+    type_title(page, "Mine", opening=pair[0])
+    change_elsewhere(network, pair[0], "Newer")
+    for _ in range(2):
+        page.one('#editor [name="title"]').send_keys(Keys.ENTER)
+        page.until(lambda: "Saving" not in page.texts("#mine-status")[0])
+        assert saved_titles(network, pair[0]) == ["Newer"]
+        assert "Title: “Newer”" in page.one("#edit-status").text
+
+
+@pytest.mark.parametrize("was_listed", [False, True])
+def test_publishing_again_replaces_no_title_that_the_list_has_not_shown(page, network, pair, tmp_path, was_listed):
+    path = paint(tmp_path / f"again-{was_listed}.jpg", village(107))
+    if was_listed:
+        publish_by_page(page, path, "Old")
+        report(page)
+        page.one("#filter").send_keys(Keys.BACKSPACE * 20, path.name)
+        page.until(lambda: len(page.all("#listings .card")) == 1)
+    publish_elsewhere(network, path, "Newer")
+    publish_by_page(page, path, "Mine")
+    assert "were kept" in report(page) and saved_titles(network, path.name) == ["Newer"]
+    page.click("Publish the 1 held back anyway")
+    page.until_it_says("Published 1 of 1 picture.")
+    assert saved_titles(network, path.name) == ["Mine"]
 
 
 def test_a_title_that_changes_during_a_save_stays(page, network, pair):

@@ -3,7 +3,7 @@
 
 import { describeError } from "./errors.js";
 import { FIELDS, checkTexts, fieldsToSend } from "./label.js";
-import { byId, foreignText, notice } from "./parts.js";
+import { button, byId, foreignText, notice } from "./parts.js";
 
 const dialog = byId("editor");
 const form = byId("edit-form");
@@ -13,7 +13,7 @@ const quote = ([field, text]) => [` ${form.elements[field].labels[0].textContent
 export const closeEditor = () => dialog.close();
 
 // `save` is given the `draft` to send, as in unsaved.js, all the `texts` on the screen, and `onSaved`. It throws if they
-// may not be saved. If that is because of `newer` texts, the next save replaces those, since the user has then seen them.
+// may not be saved. If that is because of `newer` texts, a button beside them replaces them. A save may be a second press of Enter.
 // `draft` is that of a failed save that the user wants back.
 export function openEditor(heading, listed, save, draft = {}) {
   form.reset();
@@ -48,8 +48,12 @@ export function openEditor(heading, listed, save, draft = {}) {
     say("", "Saving…");
     await save({ draft: sent, texts, onSaved }).catch((error) => {
       const newer = Object.entries(error.newer ?? {});
-      for (const [field, text] of newer) mayReplace[field].push(text);
-      say("error", [describeError(error), ...newer.flatMap(quote)]);
+      const replace = () => {
+        for (const [field, text] of newer) mayReplace[field].push(text);
+        form.querySelector(".actions button").focus();
+        form.requestSubmit();
+      };
+      say("error", [describeError(error), ...newer.flatMap(quote), newer.length > 0 && button("Replace it with mine", replace)]);
     });
   };
   form.onsubmit = submit;

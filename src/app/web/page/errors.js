@@ -20,7 +20,7 @@ const LASTING = {
   unauthorized: "That is not this peer's token. Ask whoever runs the peer for it, and enter it again.",
   reloaded: "This may not be published, and the page has been reloaded since. Choose the file again.",
   interrupted: "The page was reloaded before the answer came.",
-  edited_since: "This listing has a newer text. It stays unless you save yours again after seeing it.",
+  edited_since: "This listing has a newer text. It stays unless you choose to replace it.",
   removed_since: "This picture has been removed, perhaps after you chose it, and stays away.",
   changed_since: "Its listing has other texts, which may be newer and were kept.",
   unread: "It is published with other texts. They were kept, since the page had not yet read them when you chose Publish.",

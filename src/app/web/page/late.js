@@ -8,7 +8,7 @@ const MOST_VERSIONS = 256;
 // A browser has six connections to a peer.
 const READERS = 3;
 
-// Of the name's listings and endings, whatever their picture.
+// The name's listings and endings, whatever their picture. Each has its `version`, and a listing its `id` and texts.
 async function versionsOf(name, signal) {
   const versions = [];
   for (const removed of [false, true]) {
@@ -18,7 +18,7 @@ async function versionsOf(name, signal) {
       for (const { id } of page.listings) {
         const own = await request("GET", `images/${id}/mine`, { query: { name }, signal });
         const named = own.listings.find((listing) => listing.name === name) ?? own.ended.find((ending) => ending.name_tag === own.name_tag);
-        if (named && versions.push(named.version) === MOST_VERSIONS) return versions;
+        if (named && versions.push({ ...named, id }) === MOST_VERSIONS) return versions;
       }
       after = page.next;
     } while (after);

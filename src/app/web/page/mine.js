@@ -104,6 +104,12 @@ export async function loadCollection() {
   }
 }
 
+// Whether the list has shown any of these `fields` otherwise, or has lacked the listing, so the user cannot know them.
+export function isNewerThanList(listed, fields) {
+  const own = collection.find((each) => keyOf(each) === keyOf(listed));
+  return (own || isWhole) && fields.some((field) => listed[field] && listed[field] !== own?.[field]);
+}
+
 // Puts `changed` in the place of `own`, or nothing.
 function replace(own, changed) {
   collection = collection.flatMap((each) => (keyOf(each) === keyOf(own) ? changed ?? [] : each));

@@ -5,7 +5,7 @@ import { ApiError, request, token, write } from "./api.js";
 import { describeError, isPassing } from "./errors.js";
 import { checkTexts, fieldsToSend } from "./label.js";
 import { noteVersions } from "./late.js";
-import { loadCollection } from "./mine.js";
+import { isNewerThanList, loadCollection } from "./mine.js";
 import { say } from "./outcomes.js";
 import { askBeforeLeaving, button, byId, count, element, foreignText, notice, number } from "./parts.js";
 
@@ -129,7 +129,8 @@ export function chooseToPublish(files) {
 form.onsubmit = (event) => {
   event.preventDefault();
   const words = fieldsToSend(form, (text) => text || byId("publish-clear").checked);
-  const jobs = [...byId("publish-files").files].map((file) => ({ file, isUnread: !noting.seen.has(file.name), query: { name: file.name, ...words, seen: noting.seen.get(file.name) ?? [] } }));
+  const seen = (name) => (noting.seen.get(name) ?? []).filter((one) => !isNewerThanList(one, Object.keys(words))).map((one) => one.version);
+  const jobs = [...byId("publish-files").files].map((file) => ({ file, isUnread: !noting.seen.has(file.name), query: { name: file.name, ...words, seen: seen(file.name) } }));
   noting.ending.abort();
   batch = [...batch.filter((earlier) => !earlier.done && !jobs.some((job) => isSameFile(job.file, earlier.file))), ...jobs];
   form.reset();
