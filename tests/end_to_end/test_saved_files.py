@@ -56,6 +56,16 @@ def test_no_separator_makes_a_formula_of_a_text_and_a_manifest_gives_it_back(pee
     assert next(client.listings()).title == title
 
 
+def test_no_file_is_written_in_place_of_standard_output(peer, client, scan):
+    image = client.publish(scan("a.tif", 1))
+    for words in (["backup"], ["words", "--export"], ["get", image, "--thumbnail"]):
+        done = peer.run(*words, "-", check=False)
+        assert done.returncode == 1 and "standard output" in done.stderr and not Path("-").exists()
+    assert "a backup needs a file" in peer.run("backup", "/dev/stdout", check=False).stderr
+    peer.run("backup", "./-")
+    peer.run("restore", "./-")
+
+
 def test_a_killed_backup_leaves_no_file(peer, tmp_path):
     def answer(request):
         return command.kill() if request.target.startswith("/v1/backup") else request.send_to(peer)

@@ -101,6 +101,11 @@ class Backup {
 }  // namespace
 
 void back_up(const PeerOptions& peer, const BackupOptions& options) {
+  require_no_dash(options.file);
+  if (fs::is_other(options.file) || names_an_open_file(options.file)) {
+    throw std::runtime_error(
+        fmt::format("{} is a pipe, a device or an open output; a backup needs a file's name", options.file.string()));
+  }
   const fs::path file = fs::weakly_canonical(fs::absolute(options.file));
   if (fs::exists(file) && !is_backup_file(file)) {
     throw std::runtime_error(fmt::format("{} exists and is no backup; choose another name", options.file.string()));

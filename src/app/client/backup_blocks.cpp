@@ -21,18 +21,6 @@ search::Blocks blocks_at(PeerClient& peer, std::string target) {
   return blocks;
 }
 
-search::Blocks lifted_blocks(PeerClient& peer) {
-  try {
-    return blocks_at(peer, "/v1/blocks?lifted=true");
-  } catch (const Rejected& rejected) {
-    // A peer of 0.5.0 cannot tell.
-    if (rejected.code != "bad_request") {
-      throw;
-    }
-    return {};
-  }
-}
-
 }  // namespace
 
 search::Blocks blocks_in_force(PeerClient& peer) { return blocks_at(peer, "/v1/blocks"); }
@@ -48,7 +36,7 @@ search::Blocks undecided_blocks(PeerClient& peer, const std::vector<std::filesys
   if (blocks.images.empty() && blocks.publishers.empty()) {
     return {};
   }
-  for (const search::Blocks& decided : {blocks_in_force(peer), lifted_blocks(peer)}) {
+  for (const search::Blocks& decided : {blocks_in_force(peer), blocks_at(peer, "/v1/blocks?lifted=true")}) {
     std::erase_if(blocks.images, [&](const auto& block) { return decided.images.contains(block.first); });
     std::erase_if(blocks.publishers, [&](const auto& block) { return decided.publishers.contains(block.first); });
   }

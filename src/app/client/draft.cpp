@@ -22,12 +22,6 @@ void require_written(bool has_worked, const fs::path& file) {
   }
 }
 
-// Such as /dev/stdout. Whoever has opened it would not see another file that takes its name.
-bool names_an_open_file(const fs::path& path) {
-  const fs::path folder = path.parent_path();
-  return fs::is_symlink(path) && (folder == "/dev" || folder == "/dev/fd" || folder.native().starts_with("/proc/"));
-}
-
 bool is_in_read_only_folder(const fs::path& file) {
   return access(fs::canonical(file).parent_path().c_str(), W_OK) != 0;
 }
@@ -82,7 +76,20 @@ void Draft::finish() {
   real::sync_folder(file_.parent_path());
 }
 
+bool names_an_open_file(const fs::path& path) {
+  const fs::path folder = path.parent_path();
+  return fs::is_symlink(path) && (folder == "/dev" || folder == "/dev/fd" || folder.native().starts_with("/proc/"));
+}
+
+void require_no_dash(const fs::path& path) {
+  if (path == "-") {
+    throw std::runtime_error(
+        "this cannot go to standard output; give a file's name, or ./- for a file that is named so");
+  }
+}
+
 void write_file(const fs::path& path, std::string_view bytes) {
+  require_no_dash(path);
   struct stat former{};
   const bool exists = stat(path.c_str(), &former) == 0;
   if (exists ? !S_ISREG(former.st_mode) || names_an_open_file(path) || is_in_read_only_folder(path)

@@ -33,6 +33,10 @@ class Draft {
   std::unique_ptr<FILE, int (*)(FILE*)> stream_{nullptr, std::fclose};
 };
 
+// Such as /dev/stdout. Whoever has opened it would not see another file that takes its name.
+bool names_an_open_file(const std::filesystem::path& path);
+// Throws std::runtime_error for "-", by which the user means standard output.
+void require_no_dash(const std::filesystem::path& path);
 // Through a draft, unless it is a pipe, a device, one of the command's own outputs, or in a read-only folder.
 // Follows links.
 void write_file(const std::filesystem::path& path, std::string_view bytes);
