@@ -100,6 +100,39 @@ def test_a_video_without_a_format_is_passed_over(sync, three_works, kind):
     assert sync(a=manifest(canvas("", {"type": kind, "items": [video, image(1)]}), label="a")).returncode == 0
 
 
+def test_a_frame_that_an_image_service_gives_of_a_video_is_a_picture(sync, client, scan):
+    scan("www/film/0,0,5,5/max/0/default.jpg", 5)
+    service = [{"id": "SITE/film", "type": "ImageService3"}]
+    video = {"id": "SITE/a.mp4#xywh=0,0,5,5", "type": ["Image", "MovingImage"], "format": "video/mp4"}
+    done = sync(top=manifest(canvas("frame", video | {"service": service}), canvas("film", video)))
+    assert (done.returncode, titles(client)) == (0, ["frame"])
+
+
+def test_pages_that_miss_a_member_delete_nothing(sync, client, three_works):
+    def paged(*pages, total=3):
+        documents = {"top": {"@type": "sc:Collection", "total": total, "first": "SITE/0"}}
+        for number, members in enumerate(pages):
+            following = {"next": f"SITE/{number + 1}"} if number + 1 < len(pages) else {}
+            documents[str(number)] = collection(*members, total=total, **following)
+        return documents
+
+    embedded = {"top": {"@type": "sc:Collection", "total": 3, "first": collection("a", id="urn:0", next="SITE/1")}}
+    for documents, exit_code in (
+        (paged("ab", "c"), 0),
+        (paged("ab", "b"), 1),
+        (paged("ab", ""), 1),
+        (paged("ab", "b", total="3"), 1),
+        (paged("", "bc") | embedded, 0),
+        (paged("", "ab") | embedded, 1),
+        ({"top": collection("a", "b", total=3)}, 1),
+        ({"top": collection("a", "inner", total=3), "inner": collection("b", "c")}, 0),
+    ):
+        done = sync(**documents)
+        assert (done.returncode, titles(client)) == (exit_code, ["a", "b", "c"]), documents
+        assert ("has 3 members, and names 2" in done.stderr) == bool(exit_code)
+    assert (sync(**paged("a", "b", total=2)).returncode, titles(client)) == (0, ["a", "b"])
+
+
 def test_a_document_that_is_nested_too_deeply_is_bad(sync, client, three_works):
     done = sync(a='{"x": ' + "[" * 200_000 + "]" * 200_000 + ', "type": "Manifest", "items": []}')
     assert done.returncode == 1 and "levels deep" in done.stderr

@@ -11,7 +11,7 @@ namespace {
 
 using Names = std::initializer_list<const char*>;
 
-constexpr std::array kListsOfMembers = {"items", "members", "collections", "manifests", "first"};
+constexpr std::array kListsOfMembers = {"items", "members", "collections", "manifests"};
 
 // The first of these that the object has, since the versions name them differently. Null if it has none.
 const Json& field(const Json& object, Names names) {
@@ -30,17 +30,61 @@ const Json& first(const Json& value) { return each(value).empty() ? value : each
 
 std::string string_of(const Json& value) { return value.is_string() ? value.get<std::string>() : ""; }
 
+// Some servers give it as a string.
+size_t count_in(const Json& value) {
+  return value.is_number_unsigned() ? value.get<size_t>() : std::strtoull(string_of(value).c_str(), nullptr, 10);
+}
+
 std::string link_in(const Json& value) {
   return string_of(first(value).is_object() ? field(first(value), {"id", "@id"}) : first(value));
 }
 
-// In the first language given.
-std::string text_in(const Json& label) {
-  const Json& one = first(label);
-  if (!one.is_object() || one.empty()) {
-    return string_of(one);
+// Its values, by the language that each gives. Version 2 has lists of them, and version 3 a map.
+void gather_texts(const Json& label, const std::string& language,
+                  std::vector<std::pair<std::string, std::string>>& texts) {
+  for (const Json& value : each(label)) {
+    if (value.contains("@value")) {
+      gather_texts(value["@value"], string_of(field(value, {"@language"})), texts);
+    } else if (value.is_object()) {
+      for (const auto& [key, values] : value.items()) {
+        gather_texts(values, key, texts);
+      }
+    } else if (std::string text = value.is_number() ? value.dump() : string_of(value); !text.empty()) {
+      texts.emplace_back(language, std::move(text));
+    }
   }
-  return string_of(first(one.contains("@value") ? one["@value"] : one.front()));
+}
+
+// All values of the first language that has any.
+std::string text_in(const Json& label) {
+  std::vector<std::pair<std::string, std::string>> texts;
+  gather_texts(label, "", texts);
+  std::string joined;
+  for (const auto& [language, text] : texts) {
+    joined += language == texts.front().first ? (joined.empty() ? "" : "; ") + text : "";
+  }
+  return joined;
+}
+
+// The document is often another's, so a text that is too long must not keep its picture out.
+std::string shortened(std::string text, size_t most_bytes) {
+  constexpr std::string_view kEllipsis = "\u2026";
+  if (text.size() > most_bytes) {
+    size_t end = most_bytes - kEllipsis.size();
+    while ((text[end] & 0xc0) == 0x80) {
+      --end;
+    }
+    text.replace(end, std::string::npos, kEllipsis);
+  }
+  return text;
+}
+
+// The canvas's label tells a book's pages apart, so it has the first claim on half of the room.
+std::string title_of(const std::string& whole, const std::string& part) {
+  const std::string comma = whole.empty() || part.empty() ? "" : ", ";
+  const size_t room = search::kMaxTitleBytes - comma.size();
+  const std::string start = shortened(whole, room - std::min(part.size(), room / 2));
+  return start + comma + shortened(part, room - start.size());
 }
 
 std::string type_of(const Json& object) { return string_of(first(field(object, {"type", "@type"}))); }
@@ -62,9 +106,6 @@ bool has_format_of_a_picture(const Json& body) {
 
 bool is_picture(const Json& body) {
   const std::string format = lower_case(string_of(field(body, {"format"})));
-  if (has_type(body, {"movingimage"}) && format.starts_with("video/")) {
-    return false;
-  }
   const bool has_type_of_a_picture = std::ranges::any_of(each(field(body, {"type", "@type"})), [&](const Json& type) {
     const std::string name = lower_case(string_of(type));
     // A moving image without a format may be an animation.
@@ -73,9 +114,13 @@ bool is_picture(const Json& body) {
   return type_of(body).empty() || has_type_of_a_picture || (is_url(link_in(body)) && has_format_of_a_picture(body));
 }
 
+bool is_video(const Json& body) {
+  return has_type(body, {"movingimage"}) && lower_case(string_of(field(body, {"format"}))).starts_with("video/");
+}
+
 bool is_other_medium(const Json& body) {
-  return !is_picture(body) && has_type(body, {"sound", "audio", "video", "movingimage", "text", "textualbody",
-                                              "document", "dataset", "model", "physicalobject"});
+  return has_type(body, {"sound", "audio", "video", "movingimage", "text", "textualbody", "document", "dataset",
+                         "model", "physicalobject"});
 }
 
 // In the order in which to try them. Version 2 may offer to show nothing, and no extractor reads a drawing in SVG.
@@ -95,17 +140,19 @@ std::vector<const Json*> options_of(const Json& choice) {
 }
 
 bool lists_members(const Json& collection) {
-  return std::ranges::any_of(kListsOfMembers, [&](const char* name) {
+  const auto has_list = [&](const char* name) {
     const Json& members = field(collection, {name});
     return members.is_array() || !link_in(members).empty();
-  });
+  };
+  return std::ranges::any_of(kListsOfMembers, has_list) || has_list("first");
 }
 
 std::string_view without_fragment(std::string_view url) { return take_until(url, "#"); }
 
 // What a resource says of itself overrides what was said of the whole. A text that nothing gives keeps its value.
 LabelChange label_within(LabelChange label, const Json& resource) {
-  if (const std::string homepage = link_in(field(resource, {"homepage", "related"})); !homepage.empty()) {
+  if (const std::string homepage = link_in(field(resource, {"homepage", "related"}));
+      !homepage.empty() && homepage.size() <= search::kMaxUrlBytes) {
     label.url = homepage;
   }
   std::string rights;
@@ -116,7 +163,7 @@ LabelChange label_within(LabelChange label, const Json& resource) {
     }
   }
   if (!rights.empty()) {
-    label.rights = rights;
+    label.rights = shortened(rights, search::kMaxRightsBytes);
   }
   return label;
 }
@@ -168,43 +215,50 @@ class Reader {
  public:
   Reader(IiifDocument& document, std::string_view url) : document_(document), url_(url) {}
 
-  void add_manifest_or_collection(const Json& resource) {
+  // It `is_own` if it is the document itself, or one of its pages.
+  void add_manifest_or_collection(const Json& resource, bool is_own) {
     if (type_of(resource).ends_with("Manifest")) {
       add_manifest(resource);
     } else if (type_of(resource).ends_with("Collection")) {
-      add_collection(resource);
+      add_collection(resource, is_own);
     } else {
       document_.problems.emplace_back("it is not the JSON of a IIIF manifest or collection");
     }
   }
 
  private:
-  void add_collection(const Json& collection) {
+  void add_collection(const Json& collection, bool is_own) {
     if (!lists_members(collection)) {
       document_.problems.push_back(
           fmt::format("the collection \"{}\" has no list of members", text_in(field(collection, {"label"}))));
     }
     for (const char* name : kListsOfMembers) {
       for (const Json& member : each(field(collection, {name}))) {
-        add_member(member);
+        add_member(member, false);
+        if (is_own) {
+          document_.members.push_back(link_in(member));
+        }
       }
     }
-    for (const Json& page : each(field(collection, {"next"}))) {
-      add_member(page);
+    for (const char* name : {"first", "next"}) {
+      for (const Json& page : each(field(collection, {name}))) {
+        add_member(page, is_own);
+      }
     }
   }
 
-  void add_member(const Json& member) {
+  void add_member(const Json& member, bool is_own_page) {
     const std::string url = link_in(member);
     const bool is_only_here = url != without_fragment(url) && without_fragment(url) == without_fragment(url_);
     const bool is_embedded = is_only_here || (type_of(member).ends_with("Collection") && lists_members(member));
     const size_t earlier_parts = document_.parts.size();
     if (is_embedded) {
-      add_manifest_or_collection(member);
+      add_manifest_or_collection(member, is_own_page);
     }
     // An embedded list may be abridged, and some servers give each reference an empty one.
     if (!is_only_here && (is_url(url) || document_.parts.size() == earlier_parts)) {
       document_.parts.push_back(url);
+      document_.pages.insert(document_.pages.end(), is_own_page ? 1 : 0, url);
     }
   }
 
@@ -224,7 +278,7 @@ class Reader {
     for (auto& [canvas, own_label] : canvases) {
       const std::string part = canvases.size() > 1 ? text_in(field(*canvas, {"label"})) : "";
       if (!title.empty() || !part.empty()) {
-        own_label.title = fmt::format("{}{}{}", title, title.empty() || part.empty() ? "" : ", ", part);
+        own_label.title = title_of(title, part);
       }
       add_canvas(*canvas, own_label);
     }
@@ -252,7 +306,12 @@ class Reader {
     } else if (has_type(body, {"specificresource"})) {
       add_body(field(body, {"source", "full"}), label, body.contains("selector") ? first(body["selector"]) : selector);
     } else if (is_picture(body)) {
-      if (const std::string url = url_of(body, selector); is_url(url)) {
+      const std::string url = url_of(body, selector);
+      // What an image service gives of it is a picture all the same.
+      if (is_video(body) && (url.empty() || url == link_in(body))) {
+        return;
+      }
+      if (is_url(url)) {
         document_.rows.push_back({.file = url, .label = label, .part_of = url == link_in(body) ? "" : link_in(body)});
       } else {
         report(label, is_url(link_in(body)) ? "shows a part of a picture, which no image service offers" : kNoPicture);
@@ -297,8 +356,10 @@ class Reader {
 }  // namespace
 
 IiifDocument IiifDocument::of(const Json& json, std::string_view url) {
-  IiifDocument document;
-  Reader(document, url).add_manifest_or_collection(json);
+  const size_t total = count_in(field(json, {"total"}));
+  IiifDocument document{.total = total - std::min(total, count_in(field(json, {"startIndex"}))),
+                        .is_manifest = type_of(json).ends_with("Manifest")};
+  Reader(document, url).add_manifest_or_collection(json, true);
   return document;
 }
 
