@@ -92,20 +92,69 @@ TEST(Manifest, RefusesASeparatorInATextThatOnlyPushesOutAnEmptyCell) {
 }
 
 TEST(Manifest, RefusesAQuoteThatALaterRowCloses) {
-  for (const char* text : {"file,title,rights\n1.jpg,\"Wave,Reserved\n2.jpg,Print 12\",CC0\n",
-                           "file,title,rights\n1.jpg,\"Wave,Reserved\n2.jpg\n3.tif,Print 12\",CC0\n",
-                           "file,title\n\"1.jpg,Wave\n2.jpg\",Print\n",
-                           "file,title,rights\nhttp://a/1.jpg?s=1,\"Wave,InC\nhttp://a/2.jpg?s=2,12\",CC0\n",
-                           "file,title,rights\nhttp://a/img/1,\"Wave,InC\nhttp://a/img/2,12\",CC0\n",
-                           "file,title,rights\nhttp://a/1/image,\"Wave,InC\nhttp://a/2/image,12\",CC0\n",
-                           "file,title,rights\nhttp://a/1/image,\"Wave,InC\nhttp://a/2/image, 12\",CC0\n",
-                           "title,file,rights\n\"Wave, later,http://a/1/image,InC\n12\",http://a/2/image,CC0\n",
-                           "title;file\n\"Wave;http://a/1/image\nPrint 12\";http://a/2/image\n",
-                           "file,title,rights\nhttp://a/1.jpg?s=1,\"Wave,InC\nhttp://b/2.jpg?s=2,12\",CC0\n",
-                           "title;file\n\"Wave;1.jpg\nPrint 12\";2.jpg\n"}) {
+  for (const char* text :
+       {"file,title,rights\n1.jpg,\"Wave,Reserved\n2.jpg,Print 12\",CC0\n",
+        "file,title,rights\n1.jpg,\"Wave,Reserved\n2.jpg\n3.tif,Print 12\",CC0\n",
+        "file,title\n\"1.jpg,Wave\n2.jpg\",Print\n",
+        "file,title,rights\nhttp://a/1.jpg?s=1,\"Wave,InC\nhttp://a/2.jpg?s=2,12\",CC0\n",
+        "file,title,rights\nhttp://a/img/1,\"Wave,InC\nhttp://a/img/2,12\",CC0\n",
+        "file,title,rights\nhttp://a/1/image,\"Wave,InC\nhttp://a/2/image,12\",CC0\n",
+        "file,title,rights\nhttp://a/1/image,\"Wave,InC\nhttp://a/2/image, 12\",CC0\n",
+        "title,file,rights\n\"Wave, later,http://a/1/image,InC\n12\",http://a/2/image,CC0\n",
+        "title;file\n\"Wave;http://a/1/image\nPrint 12\";http://a/2/image\n",
+        "file,title,rights\nhttp://a/1.jpg?s=1,\"Wave,InC\nhttp://b/2.jpg?s=2,12\",CC0\n",
+        "file,title,rights\n1.jpg,\"Wave\n2.jpg,Print 12\",CC0\n",
+        "file,title,rights\n1.jpg,\"Wave,InC\n2.jpg,Print 12\"\n",
+        "file,title,rights\n1.jpg,\"Wave,InC\n2.jpg,Print,Of 12\"\n",
+        "file,title,rights\n1.jpg,Wave,\"InC\n2.jpg,Print 12\"\n",
+        "file,title,rights\n1.jpg,\"Wave,InC\n,Print 12\",CC0\n",
+        "file,title,rights\nscan1,\"Wave,InC\nscan2,Print 12\",CC0\n",
+        "id,file,title\n1,1.jpg,\"Wave\n2,http://a/2,Print 12\"\n", "title;file\n\"Wave;1.jpg\nPrint 12\";2.jpg\n"}) {
     EXPECT_TRUE(error_of(text).starts_with("line 2: a cell opens with a quote")) << text;
+    EXPECT_EQ(parse_manifest(text, /*is_as_written=*/true).rows.size(), 1U) << text;
   }
   EXPECT_EQ(error_of("file,title\n1.jpg,\"Oak, elm, ash\nand yew, in 1.jpg and others\"\n"), "no error");
+}
+
+TEST(Manifest, RefusesASwallowedRowWhateverItsUrl) {
+  for (const char* first : {"1.jpg", "http://a/1.jpg", "http://a/img/1", "http://a?id=1"}) {
+    for (const char* second : {"http://a/img/2", "http://b/img/2", "http://b/get?file=2", "http://a?id=2", "HTTP://A/2",
+                               "http://b/2.jpg#recto", "http://b/2.jpg;v=2", "http://a/2.jpg?v=2", "2.jpg"}) {
+      for (const char* table :
+           {"file,title,rights\n{},\"Wave,InC\n{},12\",CC0\n", "file,title,rights\n{},\"Wave\n{},12\",CC0\n",
+            "title,file,rights\n\"Wave,{},InC\n12\",{},CC0\n"}) {
+        const std::string text = fmt::format(fmt::runtime(table), first, second);
+        EXPECT_TRUE(error_of(text).starts_with("line 2: a cell opens with a quote")) << text;
+      }
+    }
+  }
+}
+
+TEST(Manifest, ReadsNotesWithLinksWhoseLinesMakeNoRows) {
+  for (const char* text :
+       {"title,notes,file\nHarbour,\"Oil, a gift, 1931, http://a/people/1\nFramed\",http://a/1.jpg\n",
+        "file,title,related\nhttp://a/1.jpg,Harbour,\"http://a/2, verso\nhttp://a/3, study\nhttp://a/4, print\"\n",
+        // As `mosaic list --csv` writes it.
+        "file,title,rights\n\"http://a/1.jpg\",\"Wave,InC\nhttp://a/2.jpg,12\",\"CC0\"\n"}) {
+    EXPECT_EQ(parse_manifest(text).rows.at(0).file, "http://a/1.jpg") << text;
+  }
+}
+
+TEST(Manifest, RefusesALinkThatMayBeTheRestOfARow) {
+  for (const char* text :
+       {"file,title,rights\nhttp://a/1.jpg,See\nhttp://a/page,InC\n",
+        "file,title,rights\nhttp://a/1,See\nhttp://a/File:1.jpg,InC\n",
+        "file,title,rights\n1.jpg,See\nhttp://b/page,InC\n", "file,title\nhttp://a/1.jpg,See\nhttp://a/2.jpg\n",
+        "id,file,title,url,rights\n7,1.jpg,Harbour\nat night,http://a/7,InC\n",
+        "file,title,url,rights\n1.jpg,Harbour,http://a/a\nhttp://a/b\nhttp://a/c,InC\n"}) {
+    EXPECT_TRUE(error_of(text).starts_with("lines 2 and 3 may be one row")) << text;
+    EXPECT_GE(parse_manifest(text, /*is_as_written=*/true).rows.size(), 2U) << text;
+  }
+  for (const char* text : {"file,title,url,rights\nhttp://a/1,One,http://b\nhttp://a/2,Two,http://b\n",
+                           "file,title,rights\nhttp://a/1,One,CC0\nhttp://a/2,Two\nhttp://a/3,Three,CC0\n",
+                           "file,title,rights\n1.jpg,One\n2.jpg,Two\n"}) {
+    EXPECT_EQ(error_of(text), "no error") << text;
+  }
 }
 
 TEST(Manifest, ReadsAQuotedTextOfSeveralLinesThatNamesAPicture) {
@@ -117,7 +166,7 @@ TEST(Manifest, ReadsAQuotedTextOfSeveralLinesThatNamesAPicture) {
 TEST(Manifest, ReadsAQuotedTextOfSeveralLinesWithALink) {
   for (const std::string file : {"http://a/1.jpg", "http://a/download?id=1"}) {
     for (const std::string text :
-         {"Literature:\nSmith, 1990, http://b/smith.pdf, p. 4", "Pen, ink, and wash.\nhttp://b/smith.pdf, p. 4",
+         {"Literature:\nSmith, 1990, http://b/smith.pdf, p. 4", "Pen, ink, and wash.\nSee http://b/smith.pdf, p. 4",
           "Pen, ink.\nhttp://b/@48.85,2.29,17z\nGift", "Pen, ink, and wash.\nhttp://a/objects/7\nGift of the artist",
           "Pen, ink, and wash.\nVerso: http://b/7v.jpg?w=800\nGift of the artist"}) {
       const std::string table = fmt::format("file,title,rights\n{},\"{}\",CC0\n", file, text);

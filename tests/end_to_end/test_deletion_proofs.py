@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 from advice import YES, follow, settle
 from proxy import BUSY, before_first_write, proxying
-from system.marks import open_bug, require
+from system.marks import require
 from test_mirroring import ALL, edit, folder, names, titles, write_manifest, write_names  # noqa: F401
 from test_remote_pictures import site  # noqa: F401
 from test_syncs import client, peer, scan  # noqa: F401
@@ -326,12 +326,8 @@ def sync_at(peer, site, pattern, signature, numbers):
         ("/work{work}?file={number}.tif&signature={signature}", ()),
         ("/{signature}/{number}.tif", ()),
         ("/{signature}/{number}.tif?width=1000", ()),
-        pytest.param(
-            "/{signature}/{number}.tif?expires={signature}", (), marks=open_bug("placeholder-at-a-signed-url")
-        ),
-        pytest.param(
-            "/get?file={number}.tif&signature={signature}", (1, 3), marks=open_bug("placeholder-at-a-signed-url")
-        ),
+        ("/{signature}/{number}.tif?expires={signature}", ()),
+        ("/get?file={number}.tif&signature={signature}", (1, 3)),
     ],
 )
 def test_a_placeholder_is_noticed_across_the_paths_of_signed_urls(peer, client, scan, site, pattern, broken_before):
@@ -344,7 +340,7 @@ def test_a_placeholder_is_noticed_across_the_paths_of_signed_urls(peer, client, 
         assert before <= listed
 
 
-@pytest.mark.parametrize("unsigned", [1, 6, pytest.param(8, marks=open_bug("placeholder-at-a-signed-url"))])
+@pytest.mark.parametrize("unsigned", [1, 6, 8])
 def test_a_placeholder_at_signed_urls_is_noticed_beside_unsigned_ones(peer, client, scan, site, unsigned):
     posters = [f"{site.url}/{Path(scan(f'www/poster{n}.tif', 20 + n)).name}" for n in range(unsigned)]
     listed = set()
@@ -359,7 +355,6 @@ def test_a_placeholder_at_signed_urls_is_noticed_beside_unsigned_ones(peer, clie
         assert before <= listed
 
 
-@open_bug("placeholder-at-a-signed-url")
 def test_a_placeholder_is_noticed_when_urls_return_to_an_earlier_path(peer, client, scan, site):
     for path in "ab":
         require(sync_at(peer, site, "/{signature}/{number}.tif", path, range(1, 5)).returncode == 0, "the first syncs")
@@ -369,7 +364,6 @@ def test_a_placeholder_is_noticed_when_urls_return_to_an_earlier_path(peer, clie
     assert before <= {listing.id for listing in client.listings()}
 
 
-@open_bug("manifest-misread-silently")
 @pytest.mark.parametrize(
     "rows",
     ['{0}/1.tif,"Wave\n{0}/2.tif,Print 12",CC0', '{0}/1.tif,"Wave,InC\n{1}/get?file=2,Print 12",CC0'],
@@ -378,6 +372,18 @@ def test_a_placeholder_is_noticed_when_urls_return_to_an_earlier_path(peer, clie
 def test_an_unclosed_quote_is_refused(peer, site, rows):
     Path("m.csv").write_text("file,title,rights\n" + rows.format(site.url, site.url.replace("127.0.0.1", "localhost")))
     assert "opens with a quote" in peer.run("publish", "--manifest", "m.csv", check=False).stderr
+
+
+def test_a_single_placeholder_at_a_signed_path_ends_a_listing_only_by_force(peer, client, scan, site):
+    sync_at(peer, site, "/{signature}/{number}.tif", 1, range(1, 5))
+    before = {listing.id for listing in client.listings()}
+    scan("www/1.tif", 9)
+    for _ in range(2):
+        assert "add --force" in sync_at(peer, site, "/{signature}/{number}.tif", 2, range(1, 5)).stderr
+        assert before < {listing.id for listing in client.listings()}
+    peer.run("publish", "--delete", "--manifest", "m.csv", "--force")
+    assert sync_at(peer, site, "/{signature}/{number}.tif", 3, range(1, 4)).returncode == 0
+    assert len(names(client)) == 3
 
 
 def test_plain_urls_that_arrive_during_an_outage_do_not_outvote_the_signed_ones(peer, client, scan, site):
@@ -444,7 +450,6 @@ def test_twins_and_a_rename_hold_up_no_deletion_among_plain_urls(peer, client, s
         assert len(names(client)) == len(numbers)
 
 
-@open_bug("placeholder-at-a-signed-url")
 def test_twins_and_an_old_rename_hold_up_no_deletion_of_a_whole_first_batch(peer, client, scan, site):
     for number, picture in {5: 5, 6: 5, 7: 7, 8: 1}.items():
         scan(f"www/{number}.tif", picture)
@@ -559,7 +564,6 @@ def test_an_original_that_was_deleted_with_its_rescan_returns_without_a_doubt(pe
     assert len(names(client)) == 3 + len(files)
 
 
-@open_bug("outage-lets-delete-drop-spared-texts")
 def test_a_rescan_that_was_first_synced_with_its_original_is_offered_the_texts(peer, client, scan, site):
     scan("www/new.tif", 1.1)
     sync_rights(peer, site, "1.tif", "new.tif")

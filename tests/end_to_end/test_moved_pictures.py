@@ -55,7 +55,7 @@ def test_a_picture_that_moves_back_to_a_leftover_name_brings_its_edit(peer, clie
     number(scan, 1, 2)
     second = ids_by_file(peer, "scans", "--title", "Old")["scans/2.tif"]
     number(scan, 2)
-    peer.run("publish", "scans", "--replace")
+    settle(peer, {"scans/1.tif": YES}, "scans", "--replace")
     client.edit(second, name="1.tif", title="Edited", thumbnail=False)
     number(scan, 3, 2)
     peer.run("publish", "scans", "--replace")

@@ -10,7 +10,6 @@ from urllib.parse import parse_qs, unquote
 
 import pytest
 from advice import YES, settle
-from system.marks import open_bug
 from test_syncs import client, peer, scan  # noqa: F401
 
 from local_network import PROGRAM
@@ -110,34 +109,30 @@ def test_one_placeholder_does_not_replace_several_pictures(peer, client, scan, s
     assert len(client.search("www/1.tif").results[0].listings) == 2
 
 
-def test_a_picture_that_is_back_after_a_placeholder_is_not_skipped(peer, client, scan, site):
+@pytest.mark.parametrize("picture", [9, 1.1], ids=["a placeholder", "a copy"])
+def test_a_picture_that_is_back_takes_its_place_again(peer, client, scan, site, picture):
     command = ("--replace", *manifest(f"{site.url}/1.tif", f"{site.url}/2.tif"))
     peer.run("publish", *command)
-    scan("www/1.tif", 9)
-    peer.run("publish", *command)
+    before = set(client.listings())
+    scan("www/1.tif", picture)
+    assert peer.run("publish", *command, check=False).returncode == (picture == 9)
+    assert (set(client.listings()) == before) == (picture == 9)
     scan("www/1.tif", 1)
-    settle(peer, {f"{site.url}/1.tif": YES}, *command)
-    assert titles(client) == ["1", "2"] and client.search("www/1.tif").results[0].match == "identical"
-
-
-@open_bug("placeholders-replace-a-collection")
-def test_a_placeholder_at_one_url_replaces_nothing(peer, client, scan, site):
-    command = ("--replace", *manifest(f"{site.url}/1.tif", f"{site.url}/2.tif"))
     peer.run("publish", *command)
-    before = set(client.listings())
-    scan("www/1.tif", 9)
-    peer.run("publish", *command, check=False)
-    assert before <= set(client.listings())
+    assert set(client.listings()) == before
 
 
-@open_bug("placeholder-at-a-signed-url")
 def test_a_placeholder_at_one_signed_url_deletes_nothing(peer, client, scan, site):
-    peer.run("publish", *manifest(f"{site.url}/1.tif?sig=1", f"{site.url}/2.tif", f"{site.url}/3.tif"))
-    before = set(client.listings())
+    def sync(signature):
+        rows = manifest(f"{site.url}/1.tif?sig={signature}", f"{site.url}/2.tif", f"{site.url}/3.tif")
+        return peer.run("publish", "--delete", *rows).stdout, {listing.id for listing in client.listings()}
+
+    _, before = sync(1)
     scan("www/1.tif", 9)
-    rows = manifest(f"{site.url}/1.tif?sig=2", f"{site.url}/2.tif", f"{site.url}/3.tif")
-    peer.run("publish", "--delete", *rows, check=False)
-    assert before <= set(client.listings())
+    said, listed = sync(2)
+    assert before <= listed and "yields no copy of this picture" in said
+    scan("www/1.tif", 1)
+    assert sync(3)[1] == before
 
 
 def test_a_row_that_a_line_break_has_cut_is_not_used(peer, client, site):
@@ -184,46 +179,24 @@ def test_a_cut_row_changes_no_listing(peer, client, site, headings, cut, is_remo
     assert done.returncode == 1 and "lines 2 and 3 may be one row" in done.stderr
 
 
-@pytest.mark.parametrize(
-    "table",
-    [
-        "file,title,rights\nSITE/1,Harbour\nSITE/2\nSITE/3,Mill\nSITE/4,Weir,CC0\n",
-        "id,file,title,url,rights\n1,SITE/1,Harbour\n2,SITE/2,Mill\n3,SITE/3,Weir\n4,SITE/4,Lock,,CC0\n",
-    ],
-)
-def test_short_rows_of_pictures_without_endings_are_no_cut(peer, client, site, table):
-    for number in range(1, 5):
-        Path(f"www/{number}.tif").rename(f"www/{number}")
-    Path("m.csv").write_text(table.replace("SITE", site.url))
-    assert peer.ask("publish", "--manifest", "m.csv")["counts"] == {"published": 4}
-
-
-def test_short_rows_of_signed_pictures_from_two_sites_are_no_cut(peer, client, site):
-    other = site.url.replace("127.0.0.1", "localhost")
-    Path("m.csv").write_text(f"file,title,rights\n{site.url}/1.tif?sig=1,Harbour\n{other}/2.tif?sig=2,Mill\n")
-    peer.run("publish", "--manifest", "m.csv")
-    assert titles(client) == ["Harbour", "Mill"]
-
-
-@pytest.mark.parametrize("ending", [".tif", ""])
-@pytest.mark.parametrize("link", ["page", "missing"])
-def test_a_row_that_is_cut_just_before_a_link_to_its_own_site_is_not_used(peer, client, site, link, ending):
+@pytest.mark.parametrize("link", ["page", "missing", "File:1.tif", "detail"])
+def test_a_row_that_is_cut_just_before_a_link_to_its_own_site_is_not_used(peer, client, site, link):
     Path("www/page").write_text("<!doctype html><title>Harbour</title>")
-    first, second = (Path(f"www/{number}.tif").rename(f"www/{number}{ending}").name for number in (1, 2))
+    Path("www/detail").write_bytes(Path("www/3.tif").read_bytes())
     for title, exit_code in (("Harbour", 0), (f"See\n{site.url}/{link}", 1)):
-        Path("m.csv").write_text(f"file,title,rights\n{site.url}/{first},{title},InC\n{site.url}/{second},Mill,CC0\n")
+        Path("m.csv").write_text(f"file,title,rights\n{site.url}/1.tif,{title},InC\n{site.url}/2.tif,Mill,CC0\n")
         done = peer.run("publish", "--manifest", "m.csv", "--replace", "--delete", check=False)
         assert done.returncode == exit_code
         assert sorted((one.title, one.rights) for one in client.listings()) == [("Harbour", "InC"), ("Mill", "CC0")]
     assert "lines 2 and 3 may be one row" in done.stderr
 
 
-@pytest.mark.parametrize("host", ["127.0.0.1", "localhost"])
-def test_a_short_row_whose_link_yields_a_picture_is_no_cut(peer, client, site, host):
-    Path("www/2.tif").rename("www/get")
-    other = site.url.replace("127.0.0.1", host)
-    Path("m.csv").write_text(f"file,title,rights\n{site.url}/1.tif,Harbour\n{other}/get?f=2.tif,Mill\n")
-    peer.run("publish", "--manifest", "m.csv")
+def test_short_rows_of_urls_are_read_once_confirmed_and_a_dead_one_fails_alone(peer, client, site):
+    Path("www/1.tif").rename("www/1")
+    Path("m.csv").write_text(f"file,title,rights\n{site.url}/1,Harbour\n{site.url}/2.tif,Mill\n{site.url}/3,Weir\n")
+    assert "--as-written" in peer.run("publish", "--manifest", "m.csv", check=False).stderr
+    assert titles(client) == []
+    assert peer.run("publish", "--manifest", "m.csv", "--as-written", check=False).returncode == 1
     assert titles(client) == ["Harbour", "Mill"]
 
 
@@ -234,30 +207,6 @@ def test_a_cut_row_loses_no_listing_whose_name_was_cut_off(peer, client, site, o
         Path("m.csv").write_text(f"file,title,listing name\n{site.url}/1.tif?sig={night},{title},H\n{others}")
         peer.run("publish", "--manifest", "m.csv", "--delete", *options, check=False)
         assert titles(client) == ["Harbour", "Mill", "Mill", "Mill"]
-
-
-@open_bug("cut-row-of-a-url-is-used")
-def test_a_row_that_is_cut_before_a_page_with_a_pictures_ending_is_not_used(peer, client, site):
-    Path("www/File:1.tif").write_text("<!doctype html><title>Harbour</title>")
-    Path("m.csv").write_text(f"file,title,rights\n{site.url}/1.tif,See\n{site.url}/File:1.tif,InC\n")
-    peer.run("publish", "--manifest", "m.csv", check=False)
-    assert titles(client) == []
-
-
-@open_bug("cut-row-of-a-url-is-used")
-def test_a_row_that_is_cut_before_a_link_to_a_picture_keeps_its_texts(peer, client, site):
-    Path("www/detail").write_bytes(Path("www/3.tif").read_bytes())
-    for title in ("Harbour", f"See\n{site.url}/detail"):
-        Path("m.csv").write_text(f"file,title,rights\n{site.url}/1.tif,{title},InC\n{site.url}/2.tif,Mill,CC0\n")
-        peer.run("publish", "--manifest", "m.csv", check=title == "Harbour")
-    assert sorted((one.title, one.rights) for one in client.listings()) == [("Harbour", "InC"), ("Mill", "CC0")]
-
-
-def test_a_dead_link_fails_alone_if_all_rows_are_short_and_alike(peer, client, site):
-    Path("www/1.tif").rename("www/1")
-    Path("m.csv").write_text(f"file,title,rights\n{site.url}/1,Harbour\n{site.url}/2,Mill\n")
-    assert peer.run("publish", "--manifest", "m.csv", check=False).returncode == 1
-    assert titles(client) == ["Harbour"]
 
 
 def test_no_password_or_signature_is_published_and_no_local_file_is_fetched(peer, client, site):

@@ -151,7 +151,7 @@ def test_a_deleted_name_is_removed_however_its_accents_are_encoded(peer, client,
     assert names(client) == ALL
 
 
-@pytest.mark.parametrize("ending", ["publish f --replace", "remove g/one.tif", "remove --name 1.tif"])
+@pytest.mark.parametrize("ending", ["publish f/1.tif --replace", "remove g/one.tif", "remove --name 1.tif"])
 def test_a_withdrawal_that_no_sync_has_seen_outlasts_its_listing(peer, client, scan, folder, ending):
     image = edit(client, "1.tif", rights="", thumbnail=False)
     scan("g/one.tif", 1), scan("f/1.tif", 5)

@@ -75,10 +75,22 @@ def test_replace_after_a_plain_sync_takes_over_the_texts_and_the_withdrawal(peer
     assert not has_thumbnail(peer, new)
 
 
+def test_twins_that_fill_their_room_move_in_one_sync(peer, client, scan):
+    for box in range(16):
+        scan(f"scans/new/{box}/cover.tif", 1)
+    peer.run(
+        "publish", "scans", "--title", "t" * 2048, "--url", "http://e.org/".ljust(2048, "u"), "--rights", "r" * 1024
+    )
+    shutil.move("scans/new", "scans/done")
+    files = peer.ask("publish", "scans")["files"]
+    assert [len(file["moved_from"]) for file in files] == [1] * 16
+    assert {(one.name[:5], len(one.title)) for one in client.listings()} == {("done/", 2048)}
+
+
 def test_a_namesake_that_is_published_meanwhile_stays(peer, scan):
     scan("paintings/1.tif", 1)
     sync(peer, "paintings")
-    scan("paintings/1.tif", 2)
+    scan("paintings/1.tif", 1.1)
     scan("prints/1.tif", 3)
     with proxying(before_first_write(peer, lambda: sync(peer, "prints", "--title", "Print"))) as url:
         assert through(url, peer, "publish", "paintings", "--replace")["replaced"] == 1
@@ -301,7 +313,7 @@ def test_renumbered_files_are_not_taken_for_removed_ones(peer, client, scan, tmp
     (tmp_path / "scans/3.tif").unlink()
     scan("scans/2.tif", 1)
     if not at_once:
-        peer.run("publish", "scans", "--replace")
+        settle(peer, {"scans/2.tif": YES}, "scans", "--replace")
     scan("scans/3.tif", 2)
     if not at_once:
         settle(peer, {"scans/3.tif": YES}, "scans", "--replace")

@@ -98,6 +98,10 @@ class Commands {
         .add_flag("--only-encoding", options.is_only_encoding,
                   "No line of the manifest is in UTF-8, though it may look so")
         ->needs(manifest);
+    command
+        .add_flag("--as-written", options.is_as_written,
+                  "The manifest lacks no quote, and no line break has cut a row, though it may look so")
+        ->needs(manifest);
     command.add_flag("--replace", options.replace, "Remove your earlier images of the same name, as after a rescan");
     add_ids(command, "--earlier-scan", options.earlier_scans,
             "This image is the file's earlier scan, though no sync has seen it");

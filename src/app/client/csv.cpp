@@ -78,6 +78,7 @@ class CsvParser {
       std::string cell;
       row.has_spaced_separator |= !row.cells.empty() && rest_.starts_with(' ');
       skip_spaces();
+      row.is_all_quoted &= rest_.starts_with('"');
       if (rest_.starts_with('"')) {
         row.badly_quoted |= !read_quoted(cell);
       }
@@ -136,6 +137,18 @@ std::vector<CsvRow> parse_csv(std::string_view text, char separator) {
     }
   }
   return rows;
+}
+
+std::vector<std::vector<std::string>> split_without_quoting(std::string_view cell, char separator) {
+  std::vector<std::vector<std::string>> lines(1);
+  for (size_t start = 0, end = 0; start <= cell.size(); start = end + 1) {
+    end = std::min(cell.find_first_of(std::string{separator, '\n'}, start), cell.size());
+    lines.back().push_back(without_surrounding_space(cell.substr(start, end - start)));
+    if (cell.substr(end).starts_with('\n')) {
+      lines.emplace_back();
+    }
+  }
+  return lines;
 }
 
 // A spreadsheet takes no cell for a formula that begins with a space, and the manifest's reader drops that.

@@ -31,6 +31,7 @@ struct PublishOptions {
   std::vector<std::string> allowed_hosts;
   std::string manifest_encoding = "UTF-8";
   bool is_only_encoding = false;
+  bool is_as_written = false;
   bool replace = false;
   std::set<search::ImageId> earlier_scans;
   std::set<search::ImageId> only_pages;

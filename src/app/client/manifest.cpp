@@ -130,47 +130,69 @@ Table find_table(std::string_view text) {
   throw std::runtime_error("no row has the heading \"file\" beside \"title\", \"url\", \"rights\" or \"listing name\"");
 }
 
-bool ends_as_a_picture(const std::string& file_or_url) {
-  const fs::path file = file_or_url.substr(0, file_or_url.find_first_of("?#", file_or_url.find("://")));
-  return has_image_ending(file) || vision::is_ending_of_unread_format(lower_case(file.extension().string()));
+fs::path without_query(const std::string& file_or_url) {
+  return file_or_url.substr(0, file_or_url.find_first_of("?#", file_or_url.find("://")));
 }
 
-std::string site_of(const std::string& url) {
-  return url.substr(0, url.find('/', std::string_view("https://").size()));
+bool ends_as_a_picture(const std::string& file_or_url) { return has_image_ending(without_query(file_or_url)); }
+
+std::string file_in(const CsvRow& row, size_t file_position) {
+  return file_position < row.cells.size() ? row.cells[file_position] : "";
 }
 
-// A quote that is not closed takes the rest of its row and the start of a later one into its cell, up to an inch mark
-// or the like. That cell then has a row's worth of separators, and a file's name between them.
-bool has_swallowed_a_row(const Table& table, const CsvRow& row, size_t file_position) {
-  const std::string file = file_position < row.cells.size() ? row.cells[file_position] : "";
-  const auto names_a_file = [&](const std::string& part) {
-    return has_image_ending(part) ||
-           (fs::path(file).has_extension() && part.ends_with(fs::path(file).extension().string()));
+// The file of another row, if the lines of the cell at `column` are also rows, the last of which has an inch mark.
+std::optional<std::string> file_within_cell(const Table& table, const CsvRow& row, size_t column,
+                                            size_t file_position) {
+  const std::vector<std::vector<std::string>> lines = split_without_quoting(row.cells[column], table.separator);
+  const size_t cells_of_last_line = lines.back().size() + row.cells.size() - column - 1;
+  const bool ends_as_a_row = cells_of_last_line >= row.cells.size() &&
+                             cells_of_last_line <= std::max(row.cells.size(), table.rows.front().cells.size());
+  const auto may_be_file = [&, own = file_in(row, file_position)](const std::string& text) {
+    return is_url(text) || ends_as_a_picture(text) ||
+           (!own.empty() && !is_url(own) && fs::path(text).extension() == fs::path(own).extension());
   };
-  const auto is_url_of_a_picture = [&](const std::string& part) {
-    return is_url(part) && (site_of(part) == site_of(file) || has_image_ending(part.substr(0, part.find('?'))));
-  };
-  // A text may have links, so one counts only where it stands as a row's file would. In the cell's first line, the
-  // text's own separators can have moved it to the right.
-  const auto has_url_as_file = [&](const CsvRow& line, size_t column) {
-    const bool is_first = line.line == 1;
-    const auto places = line.cells | std::views::drop(is_first ? file_position - column : file_position) |
-                        std::views::take(is_first ? line.cells.size() : 1);
-    return is_url(file) && line.cells.size() > 1 && std::ranges::any_of(places, is_url_of_a_picture);
-  };
-  return std::ranges::any_of(row.cells, [&](const std::string& cell) {
-    const auto separators = static_cast<size_t>(std::ranges::count(cell, table.separator));
-    if (cell.find('\n') == std::string::npos || separators + 1 < std::max<size_t>(row.cells.size(), 2)) {
-      return false;
+  // The text's own separators can have moved its row's file to the right.
+  for (size_t part = file_position - column; column <= file_position && part < lines.front().size(); ++part) {
+    if (ends_as_a_row && may_be_file(lines.front()[part])) {
+      return lines.front()[part];
     }
-    // No file's name is in the rest of a row that has had its file, or in the text that ends with the inch mark.
-    const auto column = static_cast<size_t>(&cell - row.cells.data());
-    const size_t start = column > file_position ? cell.find('\n') : 0;
-    const size_t end = cell.find_last_of({table.separator, '\n'}) + 1;
-    return std::ranges::any_of(parse_csv(cell.substr(start, end - start), table.separator), [&](const CsvRow& line) {
-      return std::ranges::any_of(line.cells, names_a_file) || has_url_as_file(line, column);
-    });
-  });
+  }
+  for (const std::vector<std::string>& line : std::span(lines).subspan(1)) {
+    const bool is_last = &line == &lines.back();
+    if (line.size() > std::max<size_t>(file_position + (is_last ? 1 : 0), 1)) {
+      const std::string& file = line[file_position];
+      if (ends_as_a_picture(file) || (is_last && ends_as_a_row && (file.empty() || may_be_file(file)))) {
+        return file;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+// The standard gives every table one reading. These two slips make another table that it reads too.
+void require_one_reading(const Table& table, size_t index, size_t file_position) {
+  const CsvRow& row = table.rows[index];
+  for (size_t column = 0; column < row.cells.size() && !row.is_all_quoted; ++column) {
+    if (row.cells[column].find('\n') == std::string::npos) {
+      continue;
+    }
+    if (const std::optional<std::string> file = file_within_cell(table, row, column, file_position)) {
+      throw std::runtime_error(
+          fmt::format("line {}: a cell opens with a quote that only a later line closes, and may have swallowed the "
+                      "row of \"{}\". Close the quote, or add --as-written if the cell is meant so",
+                      row.line, *file));
+    }
+  }
+  // A file shows that it has a row by being there. A link may be any text's.
+  const CsvRow& before = table.rows[index - 1];
+  const size_t width = table.rows.front().cells.size();
+  if (is_url(file_in(row, file_position)) && row.cells.size() < width && !is_header(before) &&
+      before.cells.size() + row.cells.size() <= width + 1) {
+    throw std::runtime_error(
+        fmt::format("lines {} and {} may be one row, since they have too few cells for two. Quote a cell that holds a "
+                    "line break, or add --as-written if each line is a row",
+                    before.line, row.line));
+  }
 }
 
 // An empty cell past the headings shows a separator within a text, unless the program ended every row so.
@@ -193,7 +215,8 @@ void require_no_surplus_cells(std::span<const CsvRow> table) {
 std::vector<size_t> lines_it_may_belong_to(std::span<const CsvRow> table, size_t index, size_t file_position) {
   const std::vector<std::string>& cells = table[index].cells;
   const size_t width = table.front().cells.size();
-  if (file_position < cells.size() && ends_as_a_picture(cells[file_position])) {
+  if (const fs::path file = without_query(file_in(table[index], file_position));
+      has_image_ending(file) || vision::is_ending_of_unread_format(lower_case(file.extension().string()))) {
     return {};
   }
   // As a spreadsheet writes a note, or an object that has no picture.
@@ -210,27 +233,6 @@ std::vector<size_t> lines_it_may_belong_to(std::span<const CsvRow> table, size_t
     lines.push_back(table[index + 1].line);
   }
   return lines;
-}
-
-// Whether the line just completes the row before it, in a table whose rows are not simply all short and alike. One
-// without a separator may be the middle of a cell, and a later line then completes the row.
-bool seems_to_complete_a_row(std::span<const CsvRow> table, size_t index, size_t file_position, bool has_full_rows) {
-  // Bounds the work in a table of bare URLs.
-  constexpr size_t kMostMiddleLines = 32;
-  const auto file_in = [&](size_t row) {
-    return file_position < table[row].cells.size() ? table[row].cells[file_position] : "";
-  };
-  const size_t width = table.front().cells.size();
-  const auto completes = [&](size_t row) {
-    return table[row].cells.size() < width && table[index - 1].cells.size() + table[row].cells.size() == width + 1;
-  };
-  size_t last = index;
-  while (!completes(last) && table[last].cells.size() == 1 && last < index + kMostMiddleLines &&
-         last + 1 < table.size() && !ends_as_a_picture(file_in(last + 1))) {
-    ++last;
-  }
-  return completes(last) && (has_full_rows || ends_as_a_picture(file_in(index - 1)) ||
-                             site_of(file_in(index - 1)) != site_of(file_in(index)));
 }
 
 // How a manifest may spell a path. The parts that are not UTF-8 may be escaped as in a listing's name, or else come
@@ -273,7 +275,7 @@ fs::path with_its_folder(const InputFile& file) {
 
 }  // namespace
 
-Manifest parse_manifest(std::string_view utf8) {
+Manifest parse_manifest(std::string_view utf8, bool is_as_written) {
   const Table table = find_table(utf8);
   const CsvRow& header = table.rows.front();
 
@@ -289,10 +291,8 @@ Manifest parse_manifest(std::string_view utf8) {
     }
   }
 
-  const bool has_full_rows = std::ranges::any_of(
-      table.rows, [&](const CsvRow& row) { return row.cells.size() >= header.cells.size() && !is_header(row); });
   for (const CsvRow& row : table.rows) {
-    if (row.badly_quoted || has_swallowed_a_row(table, row, positions.at(Column::file))) {
+    if (row.badly_quoted) {
       throw std::runtime_error(fmt::format(
           "line {}: a cell opens with a quote and does not close with one; double the quotes inside it", row.line));
     }
@@ -317,15 +317,14 @@ Manifest parse_manifest(std::string_view utf8) {
           row.line, header.line));
     }
     if (!is_header(row)) {
-      const size_t index = &row - table.rows.data();
-      const std::vector<size_t> lines = lines_it_may_belong_to(table.rows, index, positions.at(Column::file));
       manifest.rows.push_back(
           {row.line,
            cell(Column::file).value_or(""),
-           {cell(Column::name).value_or(""), cell(Column::title), cell(Column::url), cell(Column::rights)},
-           lines,
-           std::ranges::count(lines, table.rows[index - 1].line) > 0 &&
-               seems_to_complete_a_row(table.rows, index, positions.at(Column::file), has_full_rows)});
+           {cell(Column::name).value_or(""), cell(Column::title), cell(Column::url), cell(Column::rights)}});
+      if (const size_t index = &row - table.rows.data(); !is_as_written) {
+        require_one_reading(table, index, positions.at(Column::file));
+        manifest.rows.back().may_belong_to = lines_it_may_belong_to(table.rows, index, positions.at(Column::file));
+      }
     }
   }
   require_no_surplus_cells(table.rows);
@@ -339,7 +338,7 @@ Manifest parse_manifest(std::string_view utf8) {
   return manifest;
 }
 
-Manifest read_manifest(const fs::path& path, const std::string& encoding, bool is_only_encoding) {
+Manifest read_manifest(const fs::path& path, const std::string& encoding, bool is_only_encoding, bool is_as_written) {
   try {
     std::ifstream input(path, std::ios::binary);
     if (!input || (fs::is_regular_file(path) && fs::file_size(path) > kMaxManifestBytes)) {
@@ -347,7 +346,7 @@ Manifest read_manifest(const fs::path& path, const std::string& encoding, bool i
     }
     std::ostringstream bytes;
     bytes << input.rdbuf();
-    Manifest manifest = parse_manifest(decode_sheet(bytes.str(), encoding, is_only_encoding));
+    Manifest manifest = parse_manifest(decode_sheet(bytes.str(), encoding, is_only_encoding), is_as_written);
     manifest.encoding = encoding;
     return manifest;
   } catch (const std::runtime_error& error) {
@@ -521,9 +520,7 @@ ManifestMatch match_manifest(const Manifest& manifest, const fs::path& manifest_
       problem(row, fmt::format("\"{}\" could be {} or {}; add its folder", row.file, files[fitting[0]].path.string(),
                                files[fitting[1]].path.string()));
     } else if (fitting.empty() && !exists) {
-      const bool is_link = row.may_be_link_in_a_text && row.file.find("://") != std::string::npos;
-      lacks_file(row, is_link ? "if this link is a picture's, give its row a cell for each heading"
-                              : fmt::format("there is no file \"{}\"", row.file));
+      lacks_file(row, fmt::format("there is no file \"{}\"", row.file));
     } else if (fitting.empty() && lies_in_one_of(folders, path)) {
       problem(row, fmt::format(
                        "\"{}\" is hidden or behind a link to a folder, so it was not read; give it or its folder too",

@@ -18,9 +18,7 @@ struct ManifestRow {
   std::string file;
   LabelChange label;
   // Unless there is such a file, a line break may have cut it off the rows in these lines.
-  std::vector<size_t> may_belong_to;
-  // If `file` is a URL, it may be no picture's, but the rest of a text of the row before.
-  bool may_be_link_in_a_text = false;
+  std::vector<size_t> may_belong_to{};
   // The URL of the whole picture, if `file` is that of a part.
   std::string part_of{};
 
@@ -37,9 +35,11 @@ struct Manifest {
   std::string encoding = "UTF-8";
 };
 
-// Both throw std::runtime_error, with the line and what to do. The encoding is as for `decode_sheet`.
-Manifest parse_manifest(std::string_view utf8);
-Manifest read_manifest(const std::filesystem::path& path, const std::string& encoding, bool is_only_encoding = false);
+// Both throw std::runtime_error, with the line and what to do. The encoding is as for `decode_sheet`. With
+// `is_as_written`, the user has confirmed that no quote is missing, and that no line break has cut a row.
+Manifest parse_manifest(std::string_view utf8, bool is_as_written = false);
+Manifest read_manifest(const std::filesystem::path& path, const std::string& encoding, bool is_only_encoding = false,
+                       bool is_as_written = false);
 
 // Why `other` is not used.
 std::string contradiction(const ManifestRow& first, const ManifestRow& other, bool is_first_used = false);

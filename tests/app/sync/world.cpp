@@ -102,14 +102,6 @@ Resemblance World::compare(ImageId page, ImageId other) {
           .shares_features = one.work == two.work && one.scan == two.scan};
 }
 
-Likeness::Finder World::finder_among(const std::vector<ImageId>& candidates) {
-  return [this, candidates](ImageId page) {
-    std::vector<ImageId> found = candidates;
-    std::erase_if(found, [&](ImageId other) { return !compare(page, other).is_alike; });
-    return found;
-  };
-}
-
 void World::take(const Action& action) {
   story_ += describe(action);
   if (action.verb == Verb::sync) {
@@ -309,6 +301,9 @@ void World::check_nothing_is_lost(const Attempt& sync, const Holdings& now) cons
       promise(is_replaced && std::ranges::none_of(sync.files, holds_it), "a picture was lost");
       promise(successor->has_chosen_name() || (was.note && was.note->collection == successor->collection),
               "another folder's picture was lost");
+      promise(sync.run.is_vouched_for() || !has_true_looks_ ||
+                  std::ranges::any_of(successor->pages, [&](const Page& page) { return page.id.key == key.image.key; }),
+              "another work replaced a picture unasked");
       Picture rotten = Picture::of(key.image);
       rotten.is_rotten = true;
       // The user who published the rotten picture first has made it the one that may return.
@@ -358,8 +353,12 @@ void World::check_skips(const Attempt& sync, const Holdings& after) {
   for (size_t place = 0; place < sync.files.size(); ++place) {
     const NameTag name = tag_of(sync.files[place].name);
     for (const Page& page : sync.files[place].pages) {
+      const bool has_changed_back = has(network_, [&](const Entry& one) {
+        return one.live && one.note && one.note->place == sync.files[place].place &&
+               !Attempt::holds(sync.files[place], one.key.image);
+      });
       const auto is_reason = [&](const Entry& dead) {
-        return dead.ending != Ending::none &&
+        return (has_changed_back ? dead.is_removed() : dead.ending != Ending::none) &&
                (dead.key.image == page.id || (dead.key.name == name && compare(page.id, dead.key.image).is_alike));
       };
       promise(after.at({name, page.id}).live || sync.plan.doubts.contains(place) || has(network_, is_reason),

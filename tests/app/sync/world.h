@@ -8,19 +8,9 @@
 #include <vector>
 
 #include "app/client/sync/plan.h"
+#include "tests/app/sync/picture.h"
 
 namespace mosaic::app::client::sync {
-
-struct Picture {
-  uint32_t work = 0;
-  uint32_t scan = 0;
-  bool is_rotten = false;
-
-  ImageId id() const { return {dht::Key{work}, uint64_t{scan} << 1 | (is_rotten ? 1 : 0)}; }
-  static Picture of(ImageId id) {
-    return {static_cast<uint32_t>(id.key), static_cast<uint32_t>(id.tail >> 1), (id.tail & 1) != 0};
-  }
-};
 
 enum class Verb : uint8_t {
   create,
@@ -65,7 +55,7 @@ struct BrokenPromise : std::runtime_error {
   using runtime_error::runtime_error;
 };
 
-class World final : public Likeness {
+class World final : public PlainLikeness {
  public:
   // Without true looks, a third of all pairs of pictures look alike, and rescans no more often than others.
   explicit World(bool has_true_looks = true, uint32_t seed = 0);
@@ -76,7 +66,6 @@ class World final : public Likeness {
   const std::set<Doubt::Kind>& doubts_seen() const { return doubts_seen_; }
 
   Resemblance compare(ImageId page, ImageId other) override;
-  Finder finder_among(const std::vector<ImageId>& candidates) override;
 
  private:
   using Pages = std::vector<Picture>;

@@ -66,10 +66,6 @@ class Advice {
         message_ += ". If so, put the sound file back";
         offer(fmt::format("it is sound{}", all_pages), alone() + " --force");
         break;
-      case Kind::placeholder:
-      case Kind::replaced_by_other_picture:
-        offer("it is the right picture", alone());
-        break;
       case Kind::removed_twin:
         message_ += ". If it is the removed one, take it out of the folder or settle the other";
         offer(fmt::format("it is the one that you kept{}", all_pages), alone(nullptr, false));
@@ -105,6 +101,7 @@ class Advice {
         message_ += fmt::format(", so {} keeps its thumbnail{}", doubt_.other->image.text(), kSyncItFirst);
         offer(fmt::format("it is this file's earlier scan{}", all_pages), alone() + claims());
         break;
+      case Kind::no_copy:
       case Kind::unnoted_earlier:
       case Kind::earlier_in_other_file:
       case Kind::lost_page:
@@ -171,7 +168,8 @@ class Advice {
       offer("its texts belong to that other file",
             Advice(doubts_, selection_, *doubt_.holder, options_, peer_).alone(&doubt_.choices.front(), false));
     }
-    offer("it is to go with its texts", removal);
+    // A file that is not listed yet would have the name of a removed picture.
+    offer("it is to go with its texts", doubt_.pages.empty() ? removal : removal + " && " + alone(nullptr, false));
   }
 
   // A document has had an image for each page.
@@ -199,6 +197,7 @@ class Advice {
       }
     }
     for (const auto& [is_given, flag] : {std::pair(options_.is_only_encoding, " --only-encoding"),
+                                         {options_.is_as_written, " --as-written"},
                                          {options_.no_thumbnails, " --no-thumbnails"},
                                          {options_.replace && may_replace, " --replace"}}) {
       command += is_given ? flag : "";
@@ -231,6 +230,12 @@ class Advice {
   Json offers_ = Json::array();
 };
 
+Json offer_to_remove(const Entry& orphan, const char* reason, const PeerOptions& peer) {
+  const std::string command = command_to_remove(orphan.key.image, orphan.live->name, peer);
+  return {{"message", fmt::format("{}. If it is to go anyway, run `{}`", reason, command)},
+          {"advice", {{{"if", "it is to go anyway"}, {"run", command}}}}};
+}
+
 }  // namespace
 
 std::string command_to_remove(ImageId image, const std::string& name, const PeerOptions& peer) {
@@ -249,22 +254,23 @@ Json explain_possible_rescan(const Entry& orphan, ImageId page, const Texts& tex
 }
 
 Json explain_other_claim(const Entry& orphan, bool is_ours, const PeerOptions& peer) {
-  const std::string command = command_to_remove(orphan.key.image, orphan.live->name, peer);
-  const char* reason =
+  return offer_to_remove(
+      orphan,
       is_ours ? "another folder or manifest has it too. If this one has taken that one's place, add --take-over"
-              : "only another manifest has had it";
-  return {{"message", fmt::format("{}. If it is to go anyway, run `{}`", reason, command)},
-          {"advice", {{{"if", "it is to go anyway"}, {"run", command}}}}};
+              : "only another manifest has had it",
+      peer);
+}
+
+Json explain_changed_url(const Entry& orphan, const PeerOptions& peer) {
+  return offer_to_remove(orphan, "its URL has another query now, and yields no copy of this picture", peer);
 }
 
 std::string reason_for(const Doubt& doubt) {
   switch (doubt.kind) {
     case Kind::damaged:
       return "the file shows another picture in just as many bytes, and may be damaged";
-    case Kind::placeholder:
-      return "its picture takes the place of several different ones, and may be a placeholder";
-    case Kind::replaced_by_other_picture:
-      return "its earlier picture is back, and what replaced that may have been a placeholder";
+    case Kind::no_copy:
+      return "it is no copy of the earlier image of this name, and may be a placeholder or damaged";
     case Kind::removed_twin:
       return "you removed one listing of this picture and kept another, and this file may be either";
     case Kind::removed_elsewhere:

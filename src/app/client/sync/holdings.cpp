@@ -39,6 +39,14 @@ Entries Holdings::of(ImageId image) const {
   return found;
 }
 
+uint64_t Holdings::first_noted(ImageId image) const {
+  uint64_t first = UINT64_MAX;
+  for (const Entry* entry : of(image)) {
+    first = entry->note ? std::min(first, entry->note->since) : first;
+  }
+  return first;
+}
+
 Entry& Holdings::edit(Key key) {
   by_image_.emplace(key.image, key.name);
   return entries_.try_emplace(key, Entry{.key = key}).first->second;

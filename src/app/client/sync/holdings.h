@@ -68,7 +68,7 @@ struct Note {
   Collection collection{};
   Place place{};
   uint64_t file_bytes = 0;
-  // The number of the run that first noted it.
+  // The number of the run that first noted it, or brought it back after it was replaced.
   uint64_t since = 0;
   // Zero if only `mosaic remove` has read the file.
   uint32_t pages = 0;
@@ -131,6 +131,8 @@ class Holdings {
   const Entry& at(Key key) const;
   Entries named(NameTag name) const;
   Entries of(ImageId image) const;
+  // The earliest `since` of its notes, or the highest number.
+  uint64_t first_noted(ImageId image) const;
 
   void put(Key key, Listing listing);
   void end(Key key, Ending ending);

@@ -33,6 +33,11 @@ bool was_deleted(const Entry& entry) { return !entry.live && entry.note && entry
 // Its file may return, and find it as if it had stayed.
 bool awaits_return(const Entry& entry) { return was_deleted(entry) && !entry.is_removed(); }
 
+// Another picture has taken its name.
+bool was_replaced(const Entry& entry) {
+  return entry.ending == Ending::replaced && !was_deleted(entry) && !(entry.note && entry.note->is_moving);
+}
+
 uint64_t run_of_deletion(const Entry& entry) { return entry.note->last_run(); }
 
 Entries joined(Entries entries, const Entries& more) {
@@ -85,6 +90,9 @@ class FileListing {
     return those(entries, [&](const Entry& entry) { return now_.is_like(file_, page, entry); });
   }
   bool is_held(const Entry& entry) const { return now_.is_held(entry.key.image); }
+  bool is_one_of_its_pages(const Entry& entry) const {
+    return std::ranges::any_of(file_.pages, [&](const Page& page) { return page.is(entry.key.image); });
+  }
 
   bool was_ours(const Entry& entry) const {
     return is_ours(entry) ||
@@ -112,13 +120,7 @@ class FileListing {
     }
   }
 
-  uint64_t first_noted(ImageId image) const {
-    uint64_t first = now_.run.number;
-    for (const Entry* entry : now_.holdings.of(image)) {
-      first = entry->note ? std::min(first, entry->note->since) : first;
-    }
-    return first;
-  }
+  uint64_t first_noted(ImageId image) const { return std::min(now_.holdings.first_noted(image), now_.run.number); }
 
   // Damage keeps a file's length, and makes no picture that was known before the sound one.
   void require_sound_file() const {
@@ -134,29 +136,16 @@ class FileListing {
     }
   }
 
-  // The pictures that the file has had, and of which neither the page nor any other file shows a trace.
-  Entries displaced_by(const Page& page, const File& file) const {
-    return those(now_.holdings.named(now_.name_of(file)), [&](const Entry& entry) {
-      return entry.note && entry.was_listed() && may_be_earlier_image(entry, file) && !is_held(entry) &&
-             !now_.is_like(file, page, entry);
-    });
-  }
-
-  bool replaces_unasked() const { return now_.run.replace && !now_.run.is_vouched_for() && !earlier_.empty(); }
-
-  // A server in trouble may answer every URL with one picture.
-  void require_no_placeholder(const Page& page) const {
-    if (!replaces_unasked() || file_.pages.size() > 1 || now_.holders_of(page.id).size() < 2) {
-      return;
-    }
-    for (const Entry* own : those(displaced_by(page, file_), &Entry::is_live)) {
-      const auto has_lost_another = [&](const File* other) {
-        return now_.name_of(*other) != name_ && other->pages.size() == 1 &&
-               any(displaced_by(page, *other), [&](const Entry& lost) { return lost.key.image != own->key.image; });
-      };
-      if (std::ranges::any_of(now_.holders_of(page.id), has_lost_another)) {
-        throw Doubt{.kind = Kind::placeholder, .other = own->key};
-      }
+  // It may be a placeholder, or damaged beyond recognition. Nothing is written for it, so the sound file finds all as
+  // it was. Files move between folders, which only their listings elsewhere show; a URL's picture does not.
+  void require_copy_of_earlier_image() const {
+    const auto would_be_lost = [&](const Entry& old) {
+      const bool is_elsewhere = is_held(old) || those(now_.holdings.of(old.key.image), &Entry::is_live).size() > 1;
+      return old.note && !old.note->is_moving && (file_.is_remote || !is_elsewhere) && !now_.has_page_like(file_, old);
+    };
+    if (now_.run.replace && !now_.run.is_vouched_for() && kept_.empty() && !earlier_.empty() &&
+        all(earlier_, would_be_lost)) {
+      throw Doubt{.kind = Kind::no_copy, .other = earlier_.front()->key};
     }
   }
 
@@ -205,7 +194,9 @@ class FileListing {
     if (!own.live && file_.is_borrowed) {
       throw Doubt{.kind = Kind::page_after_undo_file};
     }
-    require_no_placeholder(page);
+    if (sources.empty()) {
+      require_copy_of_earlier_image();
+    }
     const bool is_settled = own.live && is_ours(own);
     const Entries deleted = own.live || !sources.empty() ? Entries() : deleted_listings_of(page, entries);
     Listing listing = listing_for(page, entries, is_settled ? moving(sources) : sources, deleted);
@@ -301,15 +292,16 @@ class FileListing {
         kept_.empty() && ((file_.former_id_of_all && now_.holdings.at({name_, *file_.former_id_of_all}).is_removed()) ||
                           (page.was_passed_over && any(now_.entries_of(file_.pages.front()), &Entry::is_removed) &&
                            !continues_earlier_scan(page)));
-    const auto was_replaced_here = [&](const Entry& entry) {
-      return has_this_name(entry) && !was_deleted(entry) && moving({&entry}).empty();
-    };
-    // A placeholder at a single URL passes for a correction, and shows itself only now.
-    if (file_.is_remote && removed.empty() && any(entries, was_replaced_here) && replaces_unasked() &&
-        !any(earlier_, [&](const Entry& entry) { return now_.has_page_like(file_, entry); })) {
-      throw Doubt{.kind = Kind::replaced_by_other_picture, .other = earlier_.front()->key};
-    }
-    return !removed.empty() || any(entries, was_replaced_here) || is_all_removed || is_rescan_of_removed(page);
+    return !removed.empty() || was_replaced_from_elsewhere(entries) || is_all_removed || is_rescan_of_removed(page);
+  }
+
+  // A stale file must not undo that. But what the file itself has shown since, such as damage, gives way again.
+  bool was_replaced_from_elsewhere(const Entries& entries) const {
+    return any(with_this_name(entries), was_replaced) && !any(now_.holdings.named(name_), [&](const Entry& successor) {
+             return successor.note && (successor.live || awaits_return(successor)) && !is_one_of_its_pages(successor) &&
+                    may_be_earlier_image(successor, file_) &&
+                    (is_ours(successor) || successor.note->place == file_.place);
+           });
   }
 
   // Those that --delete has ended, unless the user has removed a lookalike of the page that came after them.
@@ -344,9 +336,7 @@ class FileListing {
 
   // Leaves out pages of other documents, so that a cover sheet follows its own.
   Entries of_this_document(const Entries& entries) const {
-    const auto is_here = [&](const Entry& entry) {
-      return !entry.live || std::ranges::any_of(file_.pages, [&](const Page& one) { return one.is(entry.key.image); });
-    };
+    const auto is_here = [&](const Entry& entry) { return !entry.live || is_one_of_its_pages(entry); };
     return those(entries, [&](const Entry& entry) {
       return entry.key.name == name_ || (entry.note ? entry.note->pages : file_.pages.size()) == 1 ||
              all(now_.holdings.named(entry.key.name), is_here);
@@ -457,15 +447,15 @@ class FileListing {
       return;
     }
     for (const Entry* original : deleted_lookalikes(page, entries)) {
-      const auto came_later_and_went_with_it = [&](const Entry& own) {
+      const auto is_no_older_and_went_with_it = [&](const Entry& own) {
         return own.note->gone_since != 0 && own.note->gone_since == original->note->gone_since &&
-               first_noted(own.key.image) > first_noted(original->key.image);
+               first_noted(own.key.image) >= first_noted(original->key.image);
       };
       Texts inherited = texts;
       for (const size_t text : left_out(file_)) {
         inherited[text] = texts[text].empty() ? last_texts(*original)[text] : texts[text];
       }
-      if (inherited != texts && any(deleted, came_later_and_went_with_it)) {
+      if (inherited != texts && any(deleted, is_no_older_and_went_with_it)) {
         throw Doubt{.kind = Kind::deleted_with_original, .other = original->key, .choices = {inherited, texts}};
       }
     }
@@ -600,7 +590,7 @@ class FileListing {
     return {.collection = is_borrowed ? own.note->collection : file_.collection,
             .place = file_.place,
             .file_bytes = file_.bytes,
-            .since = own.note ? own.note->since : now_.run.number,
+            .since = own.note && !was_replaced(own) ? own.note->since : now_.run.number,
             .pages = static_cast<uint32_t>(file_.pages.size()),
             .features_version = vision::kFeaturesVersion,
             .is_withdrawn = is_withdrawn,

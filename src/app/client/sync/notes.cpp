@@ -94,7 +94,9 @@ void for_each_note(PeerClient& peer, const std::string& kind, const std::functio
   });
 }
 
-std::string key_of_loss(Collection collection) { return "loss of " + search::to_hex(bytes_of(collection)); }
+std::string key_of(Trouble trouble, Collection collection) {
+  return (trouble == Trouble::loss ? "loss of " : "placeholder in ") + search::to_hex(bytes_of(collection));
+}
 
 std::string key_of_era(Collection collection, Place manifest) {
   return "era of " + search::to_hex(bytes_of(collection)) + search::to_hex(bytes_of(manifest));
@@ -141,8 +143,8 @@ std::optional<uint64_t> read_unchecked_era(PeerClient& peer, Collection collecti
   return era == number_in(page) ? std::nullopt : std::optional(era);
 }
 
-uint64_t read_run_of_loss(PeerClient& peer, Collection collection) {
-  return read_number(peer, key_of_loss(collection));
+uint64_t read_run_of(PeerClient& peer, Trouble trouble, Collection collection) {
+  return read_number(peer, key_of(trouble, collection));
 }
 
 std::optional<Note> read_note(PeerClient& peer, Key key) {
@@ -224,8 +226,8 @@ void NoteBatch::change_receipts(Key key, std::span<const Claim> before, std::spa
 
 void NoteBatch::add_run_number(uint64_t number) { notes_.push_back(item_of(kRunKind, kRunKey, bytes_of(number))); }
 
-void NoteBatch::add_run_of_loss(Collection collection, uint64_t number) {
-  notes_.push_back(item_of(kRunKind, key_of_loss(collection), number == 0 ? "" : bytes_of(number)));
+void NoteBatch::add_run_of(Trouble trouble, Collection collection, uint64_t number) {
+  notes_.push_back(item_of(kRunKind, key_of(trouble, collection), number == 0 ? "" : bytes_of(number)));
 }
 
 void NoteBatch::add_checked_era(Collection collection, Place manifest, uint64_t era) {

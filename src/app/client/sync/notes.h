@@ -30,8 +30,14 @@ uint64_t read_run_number(PeerClient& peer);
 uint64_t read_saved_run_number(PeerClient& peer);
 // The network's era, unless it is the one in which the collection's notes were last checked with this manifest.
 std::optional<uint64_t> read_unchecked_era(PeerClient& peer, Collection collection, Place manifest);
-// The run since which over half of the collection's files have been missing, or zero.
-uint64_t read_run_of_loss(PeerClient& peer, Collection collection);
+enum class Trouble : uint8_t {
+  // The run since which over half of the collection's files have been missing.
+  loss,
+  // The last in which its URLs may have hidden one.
+  placeholder,
+};
+// Zero if there is no such trouble.
+uint64_t read_run_of(PeerClient& peer, Trouble trouble, Collection collection);
 std::optional<Look> read_look(PeerClient& peer, ImageId image);
 
 class NoteBatch {
@@ -41,7 +47,7 @@ class NoteBatch {
   void add(ImageId image, const Look& look);
   void change_receipts(Key key, std::span<const Claim> before, std::span<const Claim> after);
   void add_run_number(uint64_t number);
-  void add_run_of_loss(Collection collection, uint64_t number);
+  void add_run_of(Trouble trouble, Collection collection, uint64_t number);
   void add_checked_era(Collection collection, Place manifest, uint64_t era);
   // Leaves the batch empty. If it throws, any of them may have been saved.
   void save(PeerClient& peer);

@@ -45,12 +45,6 @@ struct Loss {
   bool is_great() const { return lost > kept; }
 };
 
-void save_run_of_loss(PeerClient& peer, Survey& survey, Collection collection, uint64_t number) {
-  NoteBatch notes;
-  notes.add_run_of_loss(collection, number);
-  survey.save(peer, notes);
-}
-
 // A picture without features fails at every sync, and can never have been listed.
 void require_all_files_known(const Selection& selection, const Holdings& holdings) {
   for (size_t position = 0; position < selection.files.size(); ++position) {
@@ -74,18 +68,9 @@ struct Orphan {
 
 // It tells a restore that the listing may be brought back, unless its file has only moved.
 bool send_deletion(PeerClient& peer, const Survey& survey, const Entry& orphan, bool has_moved) {
-  const ClientRequest without_reason = request_to_end(orphan, survey);
-  ClientRequest request = without_reason;
+  ClientRequest request = request_to_end(orphan, survey);
   request.target += has_moved ? "" : "&no_successor=true";
-  try {
-    return save_unless_overtaken(peer, request);
-  } catch (const Rejected& rejected) {
-    // A peer of 0.5.0 lacks that parameter.
-    if (rejected.code != "bad_request") {
-      throw;
-    }
-    return save_unless_overtaken(peer, without_reason);
-  }
+  return save_unless_overtaken(peer, request);
 }
 
 // False if someone else has changed it. The note comes first, and has all that a file needs when it returns.
@@ -171,7 +156,8 @@ class Orphans {
     return file.is_remote || (file.pages.size() == 1 && listed_names_showing_[file.pages.front().id] > 1);
   }
 
-  // A signed URL has another query in each export. Its listing stays until the new one yields a picture of its own.
+  // A signed URL has another query in each export. Its listing stays until the new one yields a copy of its picture, or
+  // one that was there before it.
   bool awaits_url(const Entry& entry) {
     const std::vector<const File*>& urls = urls_named_[without_hidden_query(entry.live->name)];
     if (urls.size() != 1 || !entry.note->is_claimed_by(urls.front()->collection)) {
@@ -179,7 +165,8 @@ class Orphans {
     }
     const auto is_own = [&](const Page& page) {
       const Entry& listed = holdings_.at({tag_of(urls.front()->name), page.id});
-      return listed.live && (page.is(entry.key.image) || listed_names_showing_[page.id] <= 1);
+      return listed.live && (page.is(entry.key.image) || likeness_.compare(page.id, entry.key.image).is_alike ||
+                             holdings_.first_noted(page.id) < holdings_.first_noted(entry.key.image));
     };
     return std::ranges::none_of(urls.front()->pages, is_own);
   }
@@ -245,9 +232,13 @@ class Orphans {
     }
     Orphan orphan{&entry, ours->collection, selection_.review_claims(claims_on(entry)), nullptr};
     const auto holds_here = [&](const Claim& claim) { return !claim.has_lapsed && selection_.speaks_for(claim); };
-    if (disputed_.contains(entry.key.image) || has_file(entry) || awaits_url(entry) ||
-        std::ranges::any_of(orphan.claims, holds_here)) {
+    const bool is_there =
+        disputed_.contains(entry.key.image) || has_file(entry) || std::ranges::any_of(orphan.claims, holds_here);
+    if (is_there || awaits_url(entry)) {
       kept_[ours->collection].push_back(&entry);
+      if (!is_there) {
+        orphans_.push_back({&entry, ours->collection, before, explain_changed_url(entry, workers_.options())});
+      }
       return true;
     }
     const bool is_unclaimed = std::ranges::all_of(orphan.claims, &Claim::has_lapsed);
@@ -395,6 +386,27 @@ class Orphans {
     });
   }
 
+  // The doubt lasts for as long as a listing from before it is missing. Returns why --delete refuses, if it does.
+  std::optional<std::string> judge_changed_urls(PeerClient& peer, Collection collection) {
+    const uint64_t run =
+        selection_.may_hide_placeholder ? survey_.run_number() : read_run_of(peer, Trouble::placeholder, collection);
+    const auto missing = std::ranges::find_if(orphans_, [&](const Orphan& orphan) {
+      return orphan.collection == collection && orphan.entry->note->since < run &&
+             std::ranges::all_of(orphan.claims, &Claim::has_lapsed);
+    });
+    const bool is_in_doubt = missing != orphans_.end() && !options_.deletes_despite_doubts;
+    if (run != 0 && !is_in_doubt && !options_.dry_run) {
+      survey_.save_run_of(peer, Trouble::placeholder, collection, 0);
+    }
+    if (!is_in_doubt || !options_.deletes) {
+      return std::nullopt;
+    }
+    return fmt::format(
+        "URLs have changed, and a new one may serve a placeholder for {}. If none does, add --force. A column "
+        "\"listing name\" tells the rows apart whatever their URLs",
+        missing->entry->live->name);
+  }
+
   void judge_losses() {
     PeerClient peer(workers_.options());
     std::string refusal;
@@ -402,11 +414,14 @@ class Orphans {
       if (!folder.unreadable_part.empty()) {
         continue;
       }
-      const uint64_t noted = read_run_of_loss(peer, collection);
+      if (folder.is_of_urls) {
+        refusal = judge_changed_urls(peer, collection).value_or(refusal);
+      }
+      const uint64_t noted = read_run_of(peer, Trouble::loss, collection);
       const Loss loss{.lost = lost_[collection], .kept = count_kept(collection, noted)};
       const bool is_in_doubt = loss.is_great() && !options_.deletes_despite_doubts;
       if (is_in_doubt != (noted != 0) && !options_.dry_run) {
-        save_run_of_loss(peer, survey_, collection, is_in_doubt ? survey_.run_number() : 0);
+        survey_.save_run_of(peer, Trouble::loss, collection, is_in_doubt ? survey_.run_number() : 0);
       }
       if (is_in_doubt && options_.deletes) {
         refusal = fmt::format("{} of the {} from {} would go. If that is right, add --force", loss.lost,
@@ -418,134 +433,12 @@ class Orphans {
     }
   }
 
-  // Whether it has had its present name since the run of that number.
-  bool has_kept_its_name(const File& url, uint64_t run) const {
-    return any(holdings_.named(tag_of(url.name)),
-               [&](const Entry& entry) { return entry.live && entry.note && entry.note->since <= run; });
-  }
-
-  // One of these URLs that may serve a placeholder for a picture which the run of that number has listed. Null if none
-  // may, or if they have not been signed anew since.
-  const File* placeholder_among(const std::vector<const File*>& urls, uint64_t run) const {
-    const auto is_of_that_run = [&](const Entry& entry) {
-      return entry.note && entry.note->since == run && entry.was_listed() && !entry.is_removed();
-    };
-    std::map<ImageId, size_t> showing;
-    const File* suspect = nullptr;
-    for (const File* url : urls) {
-      if (has_kept_its_name(*url, run)) {
-        return nullptr;
-      }
-      const auto has_spread = [&](ImageId image) {
-        return ++showing[image] > 1 && showing[image] > those(holdings_.of(image), is_of_that_run).size();
-      };
-      if (url->is_blank || (url->pages.size() == 1 && has_spread(url->pages.front().id))) {
-        suspect = url;
-      }
-    }
-    return suspect;
-  }
-
-  // The names of the URLs that the run of that number has listed, and that are gone.
-  std::set<std::string_view> missing_urls(uint64_t run) const {
-    std::set<std::string_view> names;
-    for (const Orphan& orphan : orphans_) {
-      if (orphan.entry->note->since == run && selection_.whole_folders().at(orphan.collection).is_of_urls) {
-        names.insert(orphan.entry->live->name);
-      }
-    }
-    return names;
-  }
-
-  // Whether more pictures of that run have moved to new names than have stayed. Missing ones count as moved, but only
-  // against all that were there before the first move. A few renamed ones among plain URLs are no sign of signatures.
-  bool are_signed_anew(const std::vector<const File*>& urls, uint64_t run) const {
-    const auto count_staying = [&](uint64_t since) -> size_t {
-      return std::ranges::count_if(urls, [&](const File* url) { return has_kept_its_name(*url, since); });
-    };
-    size_t moved = 0;
-    uint64_t first_move = survey_.run_number();
-    for (const File* url : urls) {
-      const auto page = std::ranges::find_if(url->pages, [&](const Page& one) {
-        return any(holdings_.of(one.id), [&](const Entry& entry) {
-          return entry.key.name != tag_of(url->name) && !entry.live && entry.note && entry.note->since == run;
-        });
-      });
-      if (page != url->pages.end() && !has_kept_its_name(*url, run)) {
-        ++moved;
-        for (const Entry* entry : holdings_.of(page->id)) {
-          if (entry->note && entry->note->since > run) {
-            first_move = std::min(first_move, entry->note->since);
-          }
-        }
-      }
-    }
-    return moved > count_staying(run) ||
-           (moved > 0 && moved + missing_urls(run).size() > count_staying(std::max(run + 1, first_move) - 1));
-  }
-
-  // One of the `suspects` with new names, if `urls` have been signed anew since that run.
-  const File* placeholder_among_renamed(std::vector<const File*> suspects, const std::vector<const File*>& urls,
-                                        uint64_t run) const {
-    std::erase_if(suspects, [&](const File* url) { return has_kept_its_name(*url, run); });
-    return are_signed_anew(urls, run) ? placeholder_among(suspects, run) : nullptr;
-  }
-
-  // A URL that has the query of a missing one, or like it has none, may be that one with another signature in its path.
-  const File* placeholder_with_lasting_query(uint64_t run) const {
-    const auto query_of = [](std::string_view name) { return name.substr(without_hidden_query(name).size()); };
-    std::set<std::string_view> queries;
-    std::ranges::transform(missing_urls(run), std::inserter(queries, queries.end()), query_of);
-    std::vector<const File*> urls;
-    std::vector<const File*> suspects;
-    for (const File& file : selection_.files) {
-      if (file.is_remote) {
-        urls.push_back(&file);
-        if (queries.contains(query_of(file.name))) {
-          suspects.push_back(&file);
-        }
-      }
-    }
-    return placeholder_among_renamed(suspects, urls, run);
-  }
-
-  // Where URLs share a path, or have the signature in it, nothing tells which of them has a listing's row now.
-  void require_no_placeholder() {
-    std::vector<const File*> unmatched;
-    for (const auto& [path, urls] : urls_named_) {
-      if (urls.size() != 1 || urls.front()->name == path) {
-        std::ranges::copy(urls, std::back_inserter(unmatched));
-      }
-    }
-    std::set<std::pair<std::string_view, uint64_t>> paths;
-    std::set<uint64_t> runs;
-    for (const Orphan& orphan : orphans_) {
-      if (!orphan.doubt.is_null() || !selection_.whole_folders().at(orphan.collection).is_of_urls) {
-        continue;
-      }
-      const std::string_view path = without_hidden_query(orphan.entry->live->name);
-      const uint64_t run = orphan.entry->note->since;
-      const File* url = nullptr;
-      if (urls_named_[path].size() > 1 && paths.emplace(path, run).second) {
-        url = placeholder_among(urls_named_[path], run);
-      }
-      if (url == nullptr && runs.insert(run).second) {
-        url = placeholder_among_renamed(unmatched, unmatched, run);
-        url = url != nullptr ? url : placeholder_with_lasting_query(run);
-      }
-      if (url != nullptr) {
-        refuse(fmt::format("{} may serve a placeholder for a missing picture. If it does not, add --force", url->name));
-      }
-    }
-  }
-
   void require_no_hiding_place() {
     const auto may_go = [](const Orphan& orphan) { return orphan.doubt.is_null(); };
     if (options_.deletes_despite_doubts || std::ranges::none_of(orphans_, may_go)) {
       return;
     }
     require_all_files_known(selection_, holdings_);
-    require_no_placeholder();
     if (!blind_spot_.empty()) {
       refuse(fmt::format("{} is empty or a link, so its disk may only be away. If its files are gone, add --force",
                          as_utf8(blind_spot_.string())));
@@ -634,8 +527,8 @@ void note_great_losses(PeerClient& peer, const Selection& selection, const Holdi
     }
   }
   for (const auto& [collection, loss] : losses) {
-    if (loss.is_great() && read_run_of_loss(peer, collection) == 0) {
-      save_run_of_loss(peer, survey, collection, survey.run_number());
+    if (loss.is_great() && read_run_of(peer, Trouble::loss, collection) == 0) {
+      survey.save_run_of(peer, Trouble::loss, collection, survey.run_number());
     }
   }
 }

@@ -96,13 +96,36 @@ class Planner {
           !std::ranges::all_of(successors, [&](const File* file) { return goes_on(*file); })) {
         continue;
       }
-      const size_t file = now_.place_of(*now_.file_with(homes.front()->key));
-      if (now_.lives_on(old, homes)) {
-        add({.kind = Write::Kind::end, .file = file, .key = key, .cause = Write::Cause::moved});
+      const Entries heirs = those(homes, [&](const Entry& home) { return now_.lives_on(old, {&home}); });
+      if (!heirs.empty()) {
+        end_old_name(old, heirs, homes.size() > 1 && successors.empty());
       } else if (successors.empty()) {
-        plan_.leftovers[file].insert(key);
+        plan_.leftovers[now_.place_of(*now_.file_with(homes.front()->key))].insert(key);
       }
     }
+  }
+
+  // An image's listings have little room, so each of its twins may end an old name as soon as it has its new one.
+  void end_old_name(const Entry& old, const Entries& heirs, bool may_follow_put) {
+    const auto heir = std::ranges::find_if(heirs, [&](const Entry* one) {
+      const auto put = puts_.find(one->key);
+      return may_follow_put && put != puts_.end() && !heirs_of_old_names_.contains(one->key) &&
+             plan_.stages[put->second.first][put->second.second].continues.contains(old.key);
+    });
+    const Key home = (heir == heirs.end() ? heirs.front() : *heir)->key;
+    Write end{.kind = Write::Kind::end,
+              .file = now_.place_of(*now_.file_with(home)),
+              .key = old.key,
+              .cause = Write::Cause::moved};
+    if (heir == heirs.end()) {
+      add(std::move(end));
+      return;
+    }
+    heirs_of_old_names_.insert(home);
+    Stage& stage = plan_.stages[puts_.at(home).first];
+    // So far only another twin may have marked it as moving.
+    stage.push_back({.kind = Write::Kind::note, .file = end.file, .key = old.key, .note = *old.note});
+    stage.emplace_back(std::move(end)).apply_to(now_.holdings);
   }
 
   // The listings of the files that now hold its picture.
@@ -247,6 +270,7 @@ class Planner {
   bool is_first_round_ = true;
   // The stage and the place of each put that this round's listing made.
   std::map<Key, std::pair<size_t, size_t>> puts_;
+  std::set<Key> heirs_of_old_names_;
   Likeness::Finder held_;
 };
 

@@ -123,8 +123,7 @@ struct Write {
 struct Doubt {
   enum class Kind : uint8_t {
     damaged,
-    placeholder,
-    replaced_by_other_picture,
+    no_copy,
     removed_twin,
     removed_elsewhere,
     like_removed,

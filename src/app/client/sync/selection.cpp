@@ -186,14 +186,15 @@ Collection Selection::collection_of_urls() const {
 }
 
 void Selection::take_manifest(Batch& batch) {
-  const Manifest manifest = read_manifest(options_.manifest, options_.manifest_encoding, options_.is_only_encoding);
+  has_undo_file_ = is_undo_file(options_.manifest);
+  const Manifest manifest = read_manifest(options_.manifest, options_.manifest_encoding, options_.is_only_encoding,
+                                          options_.is_as_written || has_undo_file_);
   note_unused_columns(manifest);
   if (options_.deletes && resolved_file(options_.manifest).native().starts_with("/proc/")) {
     throw std::runtime_error(
         "--delete knows a manifest by its path, and this one has another each time; save it as a file");
   }
   manifest_ = place_of(options_.manifest);
-  has_undo_file_ = is_undo_file(options_.manifest);
   manifest_time_ = fs::last_write_time(options_.manifest);
   other_naming_ = naming_ + std::string(2, '\0') + resolved_file(options_.manifest).string();
   if (std::ranges::any_of(manifest.rows, [](const ManifestRow& row) { return !row.label.name.empty(); })) {
@@ -202,17 +203,8 @@ void Selection::take_manifest(Batch& batch) {
   }
   Manifest of_files{.encoding = manifest.encoding};
   std::vector<ManifestRow> of_urls;
-  for (size_t index = 0; index < manifest.rows.size(); ++index) {
-    const ManifestRow& row = manifest.rows[index];
-    const bool follows_url = index > 0 && is_url(manifest.rows[index - 1].file);
-    if (!is_url(row.file) || (row.may_be_link_in_a_text && !follows_url)) {
-      of_files.rows.push_back(row);
-      continue;
-    }
-    of_urls.push_back(row);
-    if (row.may_be_link_in_a_text) {
-      possible_cuts.push_back({manifest.rows[index - 1], row});
-    }
+  for (const ManifestRow& row : manifest.rows) {
+    (is_url(row.file) ? of_urls : of_files.rows).push_back(row);
   }
   if (options_.paths.empty() && of_urls.empty()) {
     throw std::runtime_error("give the folder that has the manifest's files too");
@@ -221,7 +213,6 @@ void Selection::take_manifest(Batch& batch) {
   const std::set<size_t> unused_lines = apply_rows(of_files, batch);
   std::erase_if(of_urls, [&](const ManifestRow& row) { return unused_lines.contains(row.line); });
   has_bad_rows_ |= !add_urls(of_urls, batch);
-  std::erase_if(possible_cuts, [&](const Cut& cut) { return !takes_whole_table() && !urls_.contains(cut.row.file); });
   note_names_in(manifest);
   if (takes_whole_table()) {
     whole_folders_[collection_of_urls()] = {options_.manifest, has_bad_rows_ ? options_.manifest : "", true};
@@ -246,12 +237,6 @@ void Selection::take_iiif(Batch& batch) {
   }
   if (takes_whole_table()) {
     whole_folders_[collection_of_urls()] = {options_.iiif, pictures.problems.empty() ? "" : options_.iiif, true};
-  }
-}
-
-void Selection::note_cut_row() {
-  if (const auto urls = whole_folders_.find(collection_of_urls()); urls != whole_folders_.end()) {
-    urls->second.unreadable_part = options_.manifest;
   }
 }
 

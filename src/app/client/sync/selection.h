@@ -18,12 +18,6 @@ class Selection {
     bool is_of_urls = false;
   };
 
-  // A URL's row and the next, which a line break may have cut off it.
-  struct Cut {
-    ManifestRow row;
-    ManifestRow rest;
-  };
-
   // Reports to the batch the rows that do not fit, and the files that have none. Throws std::runtime_error if nothing
   // may be published.
   Selection(const PublishOptions& options, Batch& batch);
@@ -31,10 +25,9 @@ class Selection {
   Link link_to(const std::string& url) const;
   // The whole network runs on loopback, so it shows a picture from there to nobody who could not fetch it.
   void note_network_on_loopback() { stays_on_this_machine_ = true; }
-  // Its name may be cut off, so no URL's listing may go.
-  void note_cut_row();
   // Zero if there is none.
   Place manifest() const { return manifest_; }
+  Collection collection_of_urls() const;
   bool is_one_file() const { return is_one_file_; }
   // Such a file keeps the name and the collection that a sync of a folder above it gave it. Throws Rejected
   // if it might replace another file's listing. REQUIRES: its pages.
@@ -80,8 +73,8 @@ class Selection {
   // For a part of a IIIF picture: the name of the whole, which is what version 0.5.0 published.
   std::map<size_t, std::string> names_of_wholes;
 
-  // Only fetching the second row's link can tell.
-  std::vector<Cut> possible_cuts;
+  // As EarlierUrls has found, once the files are read.
+  bool may_hide_placeholder = false;
 
  private:
   void find_inputs();
@@ -96,7 +89,6 @@ class Selection {
   void note_other_hashes();
   void note_presence(const std::filesystem::path& file);
   bool may_have_lain_in(const std::filesystem::path& below, Collection collection, const Entry& entry) const;
-  Collection collection_of_urls() const;
   // All of its rows, and not only those of the given files.
   bool takes_whole_table() const;
   void note_names_in(const Manifest& manifest);

@@ -124,10 +124,10 @@ class Succession {
     }
     if (heirs.empty() && !is_held_) {
       doubt_if(!is_vouched_for && file_.pages.size() < old_.note->pages, Kind::lost_page);
-      heirs = is_vouched_for && file_.pages.size() == 1 && came_later(now_.entry_of(file_, file_.pages.front()))
+      doubt_if(!is_vouched_for, Kind::no_copy);
+      heirs = file_.pages.size() == 1 && came_later(now_.entry_of(file_, file_.pages.front()))
                   ? listed_
                   : pages_that([&](const Page& page) { return is_stranger(page); });
-      doubt_if(!is_vouched_for && !needed_.empty() && !heirs.empty(), Kind::other_picture);
     }
     if (needed_.empty()) {
       return heirs;

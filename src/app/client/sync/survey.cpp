@@ -185,6 +185,12 @@ void Survey::save(PeerClient& peer, NoteBatch& notes) {
   notes.save(peer);
 }
 
+void Survey::save_run_of(PeerClient& peer, Trouble trouble, Collection collection, uint64_t number) {
+  NoteBatch notes;
+  notes.add_run_of(trouble, collection, number);
+  save(peer, notes);
+}
+
 void Survey::merge(ImageId image, const Json& record) {
   const std::string& removal = records_[image] = record.value("removed_version", "");
   bool is_removal_the_last_word = !removal.empty() && record.at("listings").empty();

@@ -41,6 +41,7 @@ class Survey {
   uint64_t run_number() const { return run_number_; }
   // The first batch also takes that number, and all others wait for it.
   void save(PeerClient& peer, NoteBatch& notes);
+  void save_run_of(PeerClient& peer, Trouble trouble, Collection collection, uint64_t number);
   void note_saved(const Write& write);
   // Version 0.4.0 kept no note of a withdrawal, so a picture's listing without a thumbnail counts as withdrawn.
   void note_picture(ImageId image);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <atomic>
 #include <mutex>
 
 #include "app/client/output.h"
@@ -10,6 +11,7 @@
 #include "app/client/remote/fetcher.h"
 #include "app/client/sync/advice.h"
 #include "app/client/sync/changed_rows.h"
+#include "app/client/sync/earlier_urls.h"
 #include "app/client/sync/mending.h"
 #include "app/client/sync/orphans.h"
 #include "app/client/sync/outcome.h"
@@ -23,6 +25,8 @@ namespace {
 
 // A plan is made anew when a file fails, or when someone else has changed a listing.
 constexpr size_t kMostPlans = 8;
+// So many pictures can have a twin moving at a time.
+constexpr size_t kTurnsOfTwins = 256;
 
 // Empty if it has no lasting name.
 std::string source_of_urls(const PublishOptions& options) {
@@ -51,8 +55,8 @@ class Sync {
 
   void run() {
     begin();
-    find_cut_rows();
     batch_.run_pass_over_rest(workers_, std::bind_front(&Sync::take_file, this));
+    note_changed_urls();
     carry_out_plans();
     batch_.run_pass_over_rest(workers_, [&](BatchWorker&, size_t position) { return result_of(position); });
     if (!options_.dry_run && (unchecked_era_ || (options_.force && !selection_.whole_folders().empty()))) {
@@ -140,31 +144,13 @@ class Sync {
     run_.number = survey_.run_number();
     const Holdings holdings = survey_.holdings();
     selection_.note_predecessors(holdings);
+    if (selection_.whole_folders().contains(selection_.collection_of_urls())) {
+      earlier_urls_.emplace(holdings, selection_.collection_of_urls());
+    }
     scout_.emplace(selection_, run_, holdings, survey_, looks_, workers_);
     if (!options_.dry_run) {
       note_great_losses(peer, selection_, holdings, survey_);
     }
-  }
-
-  // A link that yields no picture may be the rest of a text, without which the row before it would erase others.
-  void find_cut_rows() {
-    std::mutex mutex;
-    workers_.for_each(selection_.possible_cuts.size(), [&](BatchWorker& worker, size_t n) {
-      const auto& [row, rest] = selection_.possible_cuts[n];
-      try {
-        InputFile link{.path = rest.file};
-        fetcher_.refresh(link, selection_.link_to(rest.file), worker.extractors);
-      } catch (const Rejected& rejected) {
-        if (rejected.code != "no_features") {
-          const std::lock_guard lock(mutex);
-          selection_.note_cut_row();
-          cut_rows_[row.file] = fmt::format(
-              "lines {} and {} may be one row, since the second yields no picture; quote a cell that holds a line "
-              "break, or give each row a cell for each heading",
-              row.line, rest.line);
-        }
-      }
-    });
   }
 
   bool explore(BatchWorker& worker, size_t position) {
@@ -185,9 +171,6 @@ class Sync {
     File& file = selection_.files[position];
     file.must_be_sent = run_.is_vouched_for();
     file.has_failed = true;
-    if (const auto cut = cut_rows_.find(selection_.inputs[position].path); cut != cut_rows_.end()) {
-      throw Rejected("bad_request", cut->second);
-    }
     const bool is_stranger = explore(worker, position);
     require_row_to_mean_file(selection_, position, run_, survey_, worker.peer);
     const auto is_listed = [&](const Page& page) { return survey_.at({tag_of(file.name), page.id}).is_live(); };
@@ -212,6 +195,17 @@ class Sync {
   Json report_unless_overtaken(size_t position) {
     progress_[position].is_reported = progress_[position].overtaken.empty();
     return progress_[position].is_reported ? result_of(position) : nullptr;
+  }
+
+  // Before the moves, which would hide it from the next sync.
+  void note_changed_urls() {
+    const auto is_removed = [&](ImageId image) { return std::ranges::any_of(survey_.of(image), &Entry::is_removed); };
+    selection_.may_hide_placeholder =
+        earlier_urls_ && earlier_urls_->may_hide_placeholder(selection_.files, is_removed);
+    if (selection_.may_hide_placeholder && !options_.dry_run) {
+      PeerClient peer(workers_.options());
+      survey_.save_run_of(peer, Trouble::placeholder, selection_.collection_of_urls(), run_.number);
+    }
   }
 
   void carry_out_plans() {
@@ -331,11 +325,24 @@ class Sync {
     return is_as_planned;
   }
 
+  // Files that move one picture take turns, so that its listings need room for only one more.
+  std::unique_lock<std::mutex> turn_among_twins(std::span<const Write> writes) {
+    const auto move = std::ranges::find(writes, Write::Cause::moved, &Write::cause);
+    if (move == writes.end() || std::ranges::count(writes, Write::Kind::put, &Write::kind) == 0) {
+      return {};
+    }
+    return std::unique_lock(turns_[move->key.image.tail % turns_.size()]);
+  }
+
   bool carry_out(BatchWorker& worker, size_t position, std::vector<Write> writes, bool takes_name) {
     File& file = selection_.files[position];
     Progress& progress = progress_[position];
     Sender sender(worker, survey_, *scout_, run_, position, file);
     const auto is_note = [](const Write& write) { return write.kind == Write::Kind::note; };
+    const std::unique_lock turn = turn_among_twins(writes);
+    // Each twin marks all the old names as moving.
+    std::erase_if(writes,
+                  [&](const Write& write) { return is_note(write) && survey_.at(write.key).note == write.note; });
     std::ranges::stable_partition(writes, is_note);
     try {
       if (!options_.dry_run) {
@@ -405,10 +412,10 @@ class Sync {
   std::optional<uint64_t> unchecked_era_;
   Looks looks_{workers_};
   std::optional<Scout> scout_;
+  std::optional<EarlierUrls> earlier_urls_;
   Plan plan_;
   std::vector<Progress> progress_;
-  // What to say of them, by their URLs.
-  std::map<std::string, std::string> cut_rows_;
+  std::array<std::mutex, kTurnsOfTwins> turns_;
 };
 
 }  // namespace
