@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 from end_to_end.advice import in_doubt, settle
 
-from .marks import open_bug, require
+from .marks import require
 from .pictures import detailed, rescan, save
 from .syncs import (
     LINKS,
@@ -212,7 +212,6 @@ def test_a_scratch_of_60_kb_replaces_only_by_force(site, width):
     assert [one["id"] for one in peer.catalogue()] == [sync(peer, "scans", "--replace")["a.tif"]] != [sound]
 
 
-@open_bug("unseen-damage-replaces-the-sound-picture")
 def test_a_file_that_was_copied_as_text_does_not_replace_the_sound_one(site):
     peer, *_ = site.found(3)
     file = save("scans/a.bmp", detailed(1))

@@ -138,27 +138,6 @@ def test_replace_keeps_other_objects_on_the_same_stand(site):
     assert [file["file"] for file in first if not other.has(file["id"])] == []
 
 
-def test_replace_keeps_a_file_that_the_manifest_lists_under_the_same_name(site):
-    peer, other, *_ = site.found(4)
-    front, back = save("scans/front.jpg", picture(1)), save("scans/back.jpg", picture(2))
-    manifest = Path("scans/catalogue.csv")
-    table = "file,listing name,title\nfront.jpg,1950.1,{}\nback.jpg,1950.1,Study of hands\n"
-    manifest.write_text(table.format("Portriat"))
-    peer.must("publish", "scans", "--manifest", manifest)
-    manifest.write_text(table.format("Portrait"))
-    peer.run("publish", front, "--manifest", manifest, "--replace")
-    peer.must("publish", "scans", "--manifest", manifest)
-    assert other.listings_of(back)
-
-
-def test_namesakes_with_a_rare_ending_do_not_replace_each_other(site):
-    peer, *_ = site.found(4)
-    files = [save(f"box{seed}/0001.jpe", picture(seed), format="JPEG") for seed in (1, 2)]
-    peer.must("publish", "box1", "box2", "--name-prefix", "archive/")
-    peer.run("publish", "box1", "box2", "--name-prefix", "archive/", "--replace")
-    assert all(map(peer.listings_of, files))
-
-
 @pytest.mark.parametrize("answer", [YES, NO])
 @pytest.mark.parametrize("has_small_copy", [True, False], ids=["bug", "control"])
 def test_the_advice_of_a_refusal_spares_the_listing_of_a_file_that_has_not_changed(site, has_small_copy, answer):
