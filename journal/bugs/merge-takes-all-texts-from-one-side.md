@@ -11,4 +11,4 @@ For the same reason an edit undid the other side's `thumbnail=true`, which we fo
 
 **Cost.** 7 to 27 bytes in each listing and each catalogue entry. A publish that follows a removal of that listing sends its record twice. Searches do nothing more.
 
-**Tests.** `Forks.EditsOfDifferentTextsBothStand`, `APublishWithoutTextsErasesNothingThatOnlyTheOtherSideHas`, and the five after them, and `Recovered.ASyncOfALostListingErasesNoTextOrWithdrawalThatReturns`.
+**Tests.** `Forks.EditsOfDifferentTextsBothStand`, `APublishWithoutTextsErasesNothingThatOnlyTheOtherSideHas`, the six after them, and `Recovered.ASyncOfALostListingErasesNoTextOrWithdrawalThatReturns`.
