@@ -57,4 +57,4 @@ Kept, since it reads stored data: 0.4.0's shared thumbnail, listings without sta
 
 ## A side effect
 
-A founding no longer starts a sync of its level, which shifted every simulated run. One test failed by that. It tried time limits in steps of a quarter, and a search's replies now fell between 1,250 and 1,562 µs. Its steps are finer now.
+A founding no longer starts a sync of its level, which shifted every simulated run. Two tests failed by that. One showed [an open bug](bugs/searches-fail-just-after-a-mark.md). The other tried time limits in steps of a quarter, and a search's replies now fell between 1,250 and 1,562 µs. Its steps are finer now.
