@@ -1,6 +1,7 @@
 # A search reads every copy
 
 A search used to end with `k` copies, so [weaker ones hid the best](bugs/weaker-copies-hid-the-best.md).
+[A later design](sounding-the-crowd.md) changed how a crowd is told, and reads less of one that shares only a part.
 
 ## Options
 

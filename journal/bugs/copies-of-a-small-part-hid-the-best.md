@@ -1,6 +1,6 @@
 # Many copies of a small part hid the best one
 
-**Found by** reading, when [the crowd](../reading-the-crowd.md#what-it-leaves-out) was designed. The fixer of the verdicts, a model, showed it on four real peers with no fault. It is **fixed in part for copies, and open for images that are only `similar`**.
+**Found by** reading, when [the crowd](../reading-the-crowd.md#what-it-leaves-out) was designed. The fixer of the verdicts, a model, showed it on four real peers with no fault. It is **fixed for copies, and for up to 255 images that are only `similar`**.
 
 **How it showed.** Sixty images had the same 50 of a query's 300 descriptors. A blurred crop of just those 50 scores more, and a complete answer did not begin with it. So it went with 25 descriptors, and with 300 images.
 
@@ -22,3 +22,5 @@ That was not built, and `test_pictures_that_are_only_similar_do_not_hide_the_cop
 
 **Two of them still fail in some runs,** as the whole CI showed. With 25 descriptors it was 17 of 96 runs, and with 300 images 8 of 12. The third passed in all 108. Those two are now expected to fail now and then.
 The likely cause is that the fix needs three lookups with two known copies each. Few lookups lie on so small a part, and few of so many copies have been read. The test of the logo went the other way in 1 of 96 runs, and has the same mark.
+
+**The second fix** [tells a crowd by its copies](../sounding-the-crowd.md), keeps each lookup's first hits, and looks behind `similar` pictures too. All four tests lost their marks. What remains is a logo that over 255 `similar` pictures share, or any logo in a search that has found a copy.

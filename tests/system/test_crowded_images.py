@@ -119,17 +119,7 @@ def blurred(rows, noise, seed):
     return (rows + np.random.default_rng([3, seed]).normal(0, noise, rows.shape)).clip(0, 255).astype(np.uint8)
 
 
-hidden_in_some_runs = open_bug("copies-of-a-small-part-hid-the-best", sometimes=True)
-
-
-@pytest.mark.parametrize(
-    ("shared", "others", "noise"),
-    [
-        (50, 60, 0),
-        pytest.param(25, 60, 0, marks=hidden_in_some_runs),
-        pytest.param(50, 300, 2, marks=hidden_in_some_runs),
-    ],
-)
+@pytest.mark.parametrize(("shared", "others", "noise"), [(50, 60, 0), (25, 60, 0), (50, 300, 2)])
 def test_weaker_copies_of_a_small_part_do_not_hide_the_best(site, shared, others, noise):
     peers, query = site.found(4), descriptors(1, 300)
     part = query[:: 300 // shared]
@@ -141,7 +131,6 @@ def test_weaker_copies_of_a_small_part_do_not_hide_the_best(site, shared, others
         assert complete(partial(peers[1].search, query, k=k, deadline_ms=30000))["results"][0]["id"] == best
 
 
-@hidden_in_some_runs
 def test_pictures_that_are_only_similar_do_not_hide_the_copy_of_their_logo(site):
     def with_logo(seed):
         picture = detailed(seed, (800, 600))

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <boost/container/flat_set.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <numeric>
+#include <ranges>
 
 namespace mosaic::search {
 namespace {
@@ -14,13 +16,87 @@ constexpr uint32_t kIsolationOfDetail = 2;
 constexpr size_t kTellingDetails = 3;
 constexpr size_t kTellingHits = 5;
 
+// Dozens of copies recur in the lookups that they fill. Thousands do not, but they fill this share of the lookups.
+constexpr double kFilledShare = 1.0 / 3;
+// Or they are the background of a part's lookups. Fewer than this are more likely a texture's.
+constexpr size_t kLeastSwamped = 4;
+
+std::vector<Recurrence> suspects_in(std::span<const Findings> findings) {
+  return count_recurrences(findings,
+                           [](const Findings& found, const storage::Hit&) { return found.may_hide_copies(); });
+}
+
+uint16_t end_of(const Findings* found) { return found->hits.back().distance; }
+
 }  // namespace
+
+std::vector<dht::Key> first_suspects(std::span<const Findings> findings, const ImageTest& is_unread) {
+  std::vector<const Findings*> swamped;
+  for (const Findings& found : findings) {
+    if (found.may_be_swamped()) {
+      swamped.push_back(&found);
+    }
+  }
+  const bool is_filled = static_cast<double>(std::ranges::count_if(findings, &Findings::is_all_near)) >=
+                         kFilledShare * static_cast<double>(findings.size());
+  std::vector<dht::Key> images;
+  if (swamped.size() >= kLeastSwamped) {
+    // The very nearest may be textures, and in a dense collection the farther ones are full of strangers.
+    const auto sounded = swamped.begin() + (kLeastSwamped - 1);
+    std::ranges::nth_element(swamped, sounded, {}, end_of);
+    const auto& hits = (*sounded)->hits;
+    if (const auto hit = std::ranges::find_if(hits, is_unread, &storage::Hit::image); hit != hits.end()) {
+      images.push_back(hit->image);
+    }
+  }
+  for (const auto [image, lookups] : suspects_in(findings)) {
+    if ((lookups >= kLeastRecurrence || is_filled) && is_unread(image)) {
+      images.push_back(image);
+    }
+  }
+  return images;
+}
+
+std::vector<dht::Key> further_suspects(std::span<const Findings> findings, const ImageTest& is_unread,
+                                       const ImageTest& has_paid) {
+  boost::unordered_flat_set<dht::Key, std::hash<dht::Key>> neighbours;
+  std::vector<uint16_t> ends;
+  std::vector<const Findings*> others;
+  for (const Findings& found : findings | std::views::filter(&Findings::may_hide_copies)) {
+    if (std::ranges::none_of(found.hits, has_paid, &storage::Hit::image)) {
+      others.push_back(&found);
+      continue;
+    }
+    ends.push_back(end_of(&found));
+    for (const storage::Hit& hit : found.hits) {
+      neighbours.insert(hit.image);
+    }
+  }
+  std::vector<dht::Key> images;
+  for (const Recurrence& suspect : suspects_in(findings)) {
+    if (is_unread(suspect.image)) {
+      images.push_back(suspect.image);
+    }
+  }
+  const auto rest = std::ranges::stable_partition(images, [&](dht::Key image) { return neighbours.contains(image); });
+  std::vector<dht::Key> as_near;
+  const uint16_t usual_end = ends.empty() ? 0 : median_of(std::move(ends));
+  for (const Findings* found : others) {
+    const auto hit = std::ranges::find_if(found->hits, is_unread, &storage::Hit::image);
+    if (hit != found->hits.end() && is_about_as_near(end_of(found), usual_end) &&
+        is_about_as_near(usual_end, end_of(found))) {
+      as_near.push_back(hit->image);
+    }
+  }
+  images.insert(rest.begin(), as_near.begin(), as_near.end());
+  return images;
+}
 
 ProbeSamples::ProbeSamples(std::span<const Findings> findings, std::span<const vision::Code> codes) : codes_(codes) {
   constexpr uint16_t kAlone = vision::kMaxDistance;
   std::vector<uint16_t> distances(codes.size());
   for (const Findings& found : findings) {
-    if (found.is_all_near()) {
+    if (found.may_hide_copies()) {
       vision::distances(codes[found.descriptor], codes, distances);
       distances[found.descriptor] = kAlone;
       lookups_.push_back({&found, std::reduce(distances.begin(), distances.end(), kAlone,
@@ -41,7 +117,7 @@ CodeSample ProbeSamples::sample_for(dht::Key image) const {
       details += ordinals.insert(hit->ordinal).second && isolation >= kIsolationOfDetail * hit->distance ? 1 : 0;
     } else if (sample.codes.size() < kSampledCodes) {
       sample.codes.push_back(codes_[found->descriptor]);
-      sample.limits.push_back(found->limit_of_near());
+      sample.limits.push_back(found->limit_of_hidden());
     }
   }
   return details >= kTellingDetails || ordinals.size() >= kTellingHits ? CodeSample() : sample;

@@ -1,14 +1,25 @@
-// Most images that a search probes only share some texture with the query. Their holders can tell that from a few of
-// the query's codes, and then send one datagram in the place of seventeen. See journal/two-rounds.md.
+// Probes are reads of images that lack votes, but may be copies that keep each other from standing out.
 #pragma once
 
+#include <functional>
 #include <span>
+#include <vector>
 
 #include "search/query/votes.h"
 #include "search/records/record_reader.h"
 
 namespace mosaic::search {
 
+using ImageTest = std::function<bool(dht::Key image)>;
+
+// The unread images to probe while none has proved a copy, likeliest first. One may be listed twice.
+std::vector<dht::Key> first_suspects(std::span<const Findings> findings, const ImageTest& is_unread);
+// The same afterwards: the neighbours of those that have paid, then images from lookups like theirs, then all others.
+std::vector<dht::Key> further_suspects(std::span<const Findings> findings, const ImageTest& is_unread,
+                                       const ImageTest& has_paid);
+
+// Most images that a search probes only share some texture with the query. Their holders can tell that from a few of
+// the query's codes, and then send one datagram in the place of seventeen. See journal/two-rounds.md.
 class ProbeSamples {
  public:
   // Both must outlive this. `codes` are the query's.
@@ -26,7 +37,7 @@ class ProbeSamples {
   };
 
   std::span<const vision::Code> codes_;
-  // Those that are all near. The least like a texture come first.
+  // Those that may hide copies. The least like a texture come first.
   std::vector<FullLookup> lookups_;
 };
 

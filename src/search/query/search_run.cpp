@@ -157,10 +157,7 @@ SearchRun::Round SearchRun::round_for_crowd() {
 
 Crowd SearchRun::crowd() const {
   const bool is_decided = verdicts_.count_unbeatable() >= options_.k || options_.min_score >= kScoreOfIdenticalPart;
-  // While copies are lacking, the shortlist widens the lookups that they fill.
-  const bool wants_small_parts =
-      shortlist_.has_enough() && verdicts_.count_above_any_part(Crowd::kLeastFilledShare) < options_.k;
-  return is_decided ? Crowd() : Crowd::in(findings_, shortlist_, wants_small_parts);
+  return is_decided ? Crowd() : Crowd::in(findings_, shortlist_, verdicts_);
 }
 
 Task<> SearchRun::run(Round round, Time deadline) {
@@ -313,6 +310,10 @@ Standing SearchRun::take_record(dht::Key image, std::optional<Record> record) {
   if (!record) {
     return Standing::unreadable;
   }
+  // Whether or not it could be returned, it is no copy, and so it tells of no crowd.
+  if (record->lacks_the_sample) {
+    return Standing::unread;
+  }
   if (!record->live()) {
     if (record->cleaned_at != dht::Version::none) {
       cleaned_at_[image] = record->cleaned_at;
@@ -322,9 +323,6 @@ Standing SearchRun::take_record(dht::Key image, std::optional<Record> record) {
   options_.drop_excluded_listings(*record);
   if (!record->live() && !record->has_more_publishers) {
     return Standing::excluded;
-  }
-  if (const bool lacks_the_sample = record->body.codes.empty() && image != query_.id.key; lacks_the_sample) {
-    return Standing::unread;
   }
   const Promise<> done(clock_);
   comparisons_.push_back(done.future());

@@ -1,6 +1,9 @@
 #include "search/query/shortlist.h"
 
 #include <algorithm>
+#include <utility>
+
+#include "search/query/probes.h"
 
 namespace mosaic::search {
 namespace {
@@ -45,9 +48,16 @@ constexpr size_t kHitsGrowth = 6;
 // A long run of withheld images is read in ever larger rounds.
 constexpr size_t kMostPlacesForWithheld = 200;
 
-// Dozens of copies recur in the lookups that they fill. Thousands do not, but they fill this share of the lookups.
-constexpr double kFilledShare = 1.0 / 3;
-constexpr size_t kProbesPerWithheld = 2;
+// A withheld image may be one of many that hide a live copy, so it earns further reads. But in a takedown most
+// strangers are withheld too. So each live stranger that those reads meet takes more away.
+constexpr size_t kReadsPerWithheld = 2;
+constexpr size_t kWithheldPerStranger = 2;
+// Whatever `k` is, it takes so many copies to tell a crowd.
+constexpr size_t kLeastCopiesOfCrowd = 8;
+
+size_t unmatched_withheld(size_t withheld, size_t strangers) {
+  return withheld - std::min(withheld, kWithheldPerStranger * strangers);
+}
 
 bool is_awaited(Standing standing) { return standing == Standing::unread || standing == Standing::reading; }
 
@@ -99,6 +109,8 @@ Shortlist::Reach Shortlist::reach(std::span<const Candidate> candidates, std::sp
   Reach reach{.likely_votes = std::max(kLikelyVotes, kLikelyOverChance * chance),
               .least_votes = std::max(kPossibleVotes, kPossibleOverChance * chance)};
   bool has_likely = false;
+  size_t withheld = 0;
+  size_t strangers = 0;
   for (const Candidate& candidate : candidates) {
     const Standing known = standing(candidate.image);
     if (candidate.votes >= reach.likely_votes) {
@@ -106,11 +118,13 @@ Shortlist::Reach Shortlist::reach(std::span<const Candidate> candidates, std::sp
                    (is_awaited(known) && candidate.votes >= kPlainCopyVotes);
     } else if (known == Standing::convincing) {
       reach.places += kPlacesPerWeakCopy;
-    } else if (is_withheld(known)) {
-      // So a long run of them takes few rounds.
-      ++reach.places;
+    } else {
+      withheld += is_withheld(known) ? 1 : 0;
+      strangers += known == Standing::unlike ? 1 : 0;
     }
   }
+  // So a long run of them takes few rounds. Each also gives its own place back.
+  reach.places += (kReadsPerWithheld - 1) * unmatched_withheld(withheld, strangers);
   float crowding = 0;
   for (const Findings& found : findings) {
     crowding += found.crowding() / static_cast<float>(findings.size());
@@ -133,9 +147,25 @@ Shortlist::Reach Shortlist::reach(std::span<const Candidate> candidates, std::sp
   return reach;
 }
 
-size_t Shortlist::places() const {
-  return wanted_results_ + kSpareCandidates + std::min(count_withheld() / 2, kMostPlacesForWithheld);
+size_t Shortlist::count_possible_copies() const {
+  return count(Standing::convincing) + unmatched_withheld(count_withheld(), count(Standing::unlike));
 }
+
+size_t Shortlist::places() const { return wanted_results_ + kSpareCandidates + places_for_withheld(); }
+
+size_t Shortlist::count_lacking() const {
+  const size_t wanted = std::max(wanted_results_, kLeastCopiesOfCrowd);
+  const size_t copies = count(Standing::convincing);
+  if (copies >= wanted) {
+    return 0;
+  }
+  // The more reads have failed, the more are tried at once.
+  const size_t reads =
+      wanted - copies + std::min(kWeakPlaces + count(Standing::unlike), kSpareCandidates) + places_for_withheld();
+  return reads - std::min(reads, count(Standing::reading));
+}
+
+size_t Shortlist::places_for_withheld() const { return std::min(count_withheld() / 2, kMostPlacesForWithheld); }
 
 std::vector<dht::Key> Shortlist::worth_reading(std::span<const Candidate> candidates,
                                                std::span<const Findings> findings) const {
@@ -143,10 +173,14 @@ std::vector<dht::Key> Shortlist::worth_reading(std::span<const Candidate> candid
   size_t places = this->places();
   // Images that proved unlike the query give their places back, but only while copies are lacking and keep turning up.
   size_t refunds = has_enough() ? 0 : count(Standing::convincing);
+  // Copies that keep turning up are a crowd's, whose best the votes do not tell. Wider lookups also reorder them.
+  const bool has_crowd = count(Standing::convincing) > kMaxObvious + 1;
+  const size_t most = has_crowd ? count_lacking() : places;
   std::vector<dht::Key> images;
-  for (const Candidate& candidate : candidates) {
+  for (size_t rank = 0; const Candidate& candidate : candidates) {
     const bool likely = candidate.votes >= weak.likely_votes;
-    if (places == 0 || (!likely && (weak.places == 0 || candidate.votes < weak.least_votes))) {
+    if (places == 0 || (++rank > kWeakPlaces && images.size() >= most) ||
+        (!likely && (weak.places == 0 || candidate.votes < weak.least_votes))) {
       break;
     }
     const Standing known = standing(candidate.image);
@@ -168,32 +202,49 @@ size_t Shortlist::expected_copies(std::span<const Candidate> candidates) const {
          });
 }
 
-size_t Shortlist::earned_probes() const {
-  size_t earned = 0;
+size_t Shortlist::ProbeTally::earned() const {
+  return (kPlacesPerWeakCopy * copies) + (kReadsPerWithheld * unmatched_withheld(withheld, strangers));
+}
+
+// A sample lets many a stranger pass, so it takes several withheld images.
+bool Shortlist::ProbeTally::have_paid() const { return copies > 0 || withheld >= kLeastCopiesOfCrowd; }
+
+Shortlist::ProbeTally Shortlist::tally_probes() const {
+  ProbeTally tally;
   for (const auto& [key, image] : images_) {
     if (image.is_probed) {
-      earned += image.standing == Standing::convincing ? kPlacesPerWeakCopy : 0;
-      earned += is_withheld(image.standing) ? kProbesPerWithheld : 0;
+      ++tally.all;
+      tally.copies += image.standing == Standing::convincing ? 1 : 0;
+      tally.withheld += is_withheld(image.standing) ? 1 : 0;
+      tally.strangers += image.is_probed_whole && image.standing == Standing::unlike ? 1 : 0;
     }
   }
-  return earned;
+  return tally;
 }
 
 std::vector<dht::Key> Shortlist::take_probes(std::span<const Findings> findings) {
-  const size_t probed = std::ranges::count_if(images_, [](const auto& image) { return image.second.is_probed; });
-  const size_t earned = earned_probes();
-  if (has_enough() || probed >= kWeakPlaces + earned) {
+  const ProbeTally tally = tally_probes();
+  const size_t earned = tally.earned();
+  if ((has_enough() && earned == 0) || tally.all >= kWeakPlaces + earned) {
     return {};
   }
-  const size_t most = std::min(places(), kWeakPlaces + earned - probed);
-  const bool is_filled = static_cast<double>(std::ranges::count_if(findings, &Findings::is_all_near)) >=
-                         kFilledShare * static_cast<double>(findings.size());
+  const size_t most = std::min(earned > 0 ? count_lacking() : kWeakPlaces, kWeakPlaces + earned - tally.all);
+  const auto is_unread = [this](dht::Key image) { return standing(image) == Standing::unread; };
+  const auto has_paid = [this](dht::Key key) {
+    const auto image = images_.find(key);
+    return image != images_.end() && image->second.is_probed && may_be_copy(image->second.standing);
+  };
   std::vector<dht::Key> probes;
-  for (const auto [image, lookups] : count_recurrences(findings)) {
-    if (probes.size() < most && standing(image) == Standing::unread &&
-        (lookups >= kLeastRecurrence || is_filled || earned > 0) &&
-        (!std::exchange(images_[image].is_probed, true) || earned > 0)) {
-      probes.push_back(image);
+  for (const dht::Key key :
+       earned > 0 ? further_suspects(findings, is_unread, has_paid) : first_suspects(findings, is_unread)) {
+    if (probes.size() == most) {
+      break;
+    }
+    // One that a sample has dismissed is read whole once the probes have paid.
+    if (Image& image = images_[key]; tally.have_paid() ? !image.is_probed_whole : !image.is_probed) {
+      image.is_probed = true;
+      image.is_probed_whole = tally.have_paid();
+      probes.push_back(key);
     }
   }
   return probes;
@@ -216,7 +267,7 @@ std::vector<size_t> Shortlist::crowded_lookups(std::span<const Findings> finding
   }
   const auto is_explained = [this](const storage::Hit& hit) {
     const Standing known = standing(hit.image);
-    return known == Standing::convincing || known == Standing::reading || is_withheld(known);
+    return may_be_copy(known) || known == Standing::reading;
   };
   std::vector<size_t> positions;
   for (size_t i = 0; i < findings.size(); ++i) {
@@ -241,8 +292,8 @@ std::vector<size_t> Shortlist::worth_widening(std::span<const Findings> findings
 size_t Shortlist::count_cut_short(std::span<const Findings> findings) const { return crowded_lookups(findings).size(); }
 
 uint16_t Shortlist::widened_hits(const Findings& found) const {
-  // Each step costs a round, so it starts from the copies that are known.
-  const size_t too_few = std::max<size_t>(found.wanted_hits, count(Standing::convincing));
+  // Each step costs a round, so it starts from the images that are known to crowd it.
+  const size_t too_few = std::max<size_t>(found.wanted_hits, count(Standing::convincing) + count(Standing::overlay));
   if (too_few >= storage::kMaxHits) {
     return kWidestHits;
   }

@@ -22,10 +22,13 @@ class Shortlist {
 
   Shortlist(size_t wanted_results, bool exhaustive) : wanted_results_(wanted_results), exhaustive_(exhaustive) {}
 
+  size_t wanted_results() const { return wanted_results_; }
   Standing standing(dht::Key image) const;
   void set_standing(dht::Key image, Standing standing) { images_[image].standing = standing; }
   size_t count(Standing standing) const;
   size_t count_withheld() const { return count(Standing::removed) + count(Standing::excluded); }
+  // The convincing images, and the withheld ones beyond those that may well be strangers.
+  size_t count_possible_copies() const;
   // For the images that may become results, and for the reads of one round.
   size_t places() const;
 
@@ -38,7 +41,7 @@ class Shortlist {
   // Images that lack votes, but may be copies that hide each other. They count as probed from then on.
   std::vector<dht::Key> take_probes(std::span<const Findings> findings);
   // Until then a probe may be dismissed by a sample, and its image stays unread.
-  bool has_probe_paid() const { return earned_probes() > 0; }
+  bool has_probe_paid() const { return tally_probes().have_paid(); }
   // Whether the reads under way all but surely fill the results.
   bool expects_enough(std::span<const Candidate> candidates) const {
     return expected_copies(candidates) >= wanted_results_;
@@ -59,6 +62,19 @@ class Shortlist {
     Standing standing = Standing::unread;
     uint8_t clear_hits = 0;
     bool is_probed = false;
+    // It was probed without a sample.
+    bool is_probed_whole = false;
+  };
+
+  struct ProbeTally {
+    size_t earned() const;
+    bool have_paid() const;
+
+    size_t all = 0;
+    size_t copies = 0;
+    size_t withheld = 0;
+    // Of those that were read whole.
+    size_t strangers = 0;
   };
 
   // Every candidate with `likely_votes` is read, and `places` more that have `least_votes`.
@@ -71,7 +87,10 @@ class Shortlist {
   // The positions of lookups whose hits are taken up by copies, by images that cannot be returned, or by ones that are
   // being read, while results are still lacking: others may hide behind those hits.
   std::vector<size_t> crowded_lookups(std::span<const Findings> findings) const;
-  size_t earned_probes() const;
+  // How many further reads should fill the results, where most prove copies.
+  size_t count_lacking() const;
+  size_t places_for_withheld() const;
+  ProbeTally tally_probes() const;
   size_t expected_copies(std::span<const Candidate> candidates) const;
   Reach reach(std::span<const Candidate> candidates, std::span<const Findings> findings) const;
 

@@ -19,5 +19,6 @@ enum class Standing : uint8_t {
 };
 
 inline bool is_withheld(Standing standing) { return standing == Standing::removed || standing == Standing::excluded; }
+inline bool may_be_copy(Standing standing) { return standing == Standing::convincing || is_withheld(standing); }
 
 }  // namespace mosaic::search

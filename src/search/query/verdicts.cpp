@@ -110,6 +110,16 @@ void Verdicts::set_distinct_votes(dht::Key image, float votes) {
   }
 }
 
+std::vector<uint16_t> Verdicts::count_sharers() const {
+  std::vector<uint16_t> sharers(query_.body.codes.size());
+  for (const Compared& compared : compared_) {
+    for (const vision::CodeMatch& match : compared.matches) {
+      sharers[match.query] += match.weight >= kCountedWeight ? 1 : 0;
+    }
+  }
+  return sharers;
+}
+
 // Without keypoints, a caption that many pictures carry looks just like a picture with many copies. The difference
 // shows when some candidate matches the rest of the query and not that part: then the part is an overlay. But
 // that candidate may be the one with the caption, so the others lose only their verdict, and stay in the answer.
@@ -117,12 +127,7 @@ void Verdicts::weigh_overlays() {
   if (compared_.size() <= kOverlaySharers) {
     return;
   }
-  std::vector<uint16_t> sharers(query_.body.codes.size());
-  for (const Compared& compared : compared_) {
-    for (const vision::CodeMatch& match : compared.matches) {
-      sharers[match.query] += match.weight >= kCountedWeight ? 1 : 0;
-    }
-  }
+  const std::vector<uint16_t> sharers = count_sharers();
   const auto is_shared = [&](const vision::CodeMatch& match) { return sharers[match.query] >= kOverlaySharers; };
   bool has_overlay = false;
   double best_rest = 0;

@@ -62,6 +62,8 @@ class Verdicts {
   // Those that no image can beat which has only this share of the query. With keypoints, a small crop can beat all but
   // the unbeatable.
   size_t count_above_any_part(double share) const;
+  // For each of the query's descriptors, how many images match it. Those that were compared by geometry do not count.
+  std::vector<uint16_t> count_sharers() const;
   // The images that `results` would call identical or copies, sorted.
   std::vector<dht::Key> copies() const;
   // Best first, without the records that are unlike the query.

@@ -25,6 +25,13 @@ constexpr float kAlwaysClose = 120;
 constexpr float kNeverClose = 240;
 // Without that bound, and a little farther, hits earn no votes but are worth a look if a lookup has no others.
 constexpr float kNearShareOfBackground = 0.5F;
+// The nearest of thousands of copies are nearer than this, unless they are so faint that hardly any is a copy.
+constexpr uint16_t kFarthestOfSwarm = 300;
+// Most of the others are within this share of the background, and within this distance.
+constexpr float kHiddenShareOfBackground = 1.25F;
+constexpr float kFarthestHidden = 360;
+// The first hits of one crowd's lookups differ by less.
+constexpr float kSpreadOfCrowd = 1.5F;
 // Such hits are either many copies or something that unrelated images share. Records tell which.
 constexpr float kSharedVote = 0.5F;
 // Up to three hits agree on a placement by chance.
@@ -114,52 +121,41 @@ float votes_for_agreement(std::span<Vote> votes, std::span<const vision::Keypoin
   return agreeing > kChanceAgreement ? kAgreeingVote * static_cast<float>(agreeing - kChanceAgreement) : 0;
 }
 
-template <typename Predicate>
-std::vector<Recurrence> recurrences_where(std::span<const Findings> findings, Predicate counts) {
-  boost::unordered_flat_map<dht::Key, size_t, std::hash<dht::Key>> lookups(kFirstHits * findings.size());
-  for (const Findings& found : findings) {
-    for (const storage::Hit& hit : found.hits) {
-      if (counts(found, hit)) {
-        ++lookups[hit.image];
-      }
-    }
-  }
-  std::vector<Recurrence> recurrences;
-  recurrences.reserve(lookups.size());
-  for (const auto& [image, count] : lookups) {
-    recurrences.push_back({image, count});
-  }
-  boost::sort::pdqsort_branchless(recurrences.begin(), recurrences.end(), [](const Recurrence& a, const Recurrence& b) {
-    return a.lookups == b.lookups ? a.image > b.image : a.lookups > b.lookups;
-  });
-  return recurrences;
-}
-
 }  // namespace
 
 void Findings::add(std::span<const storage::Hit> more, uint16_t their_background) {
   if (background == 0) {
     background = their_background;
   }
-  const auto rank = [](const storage::Hit& hit) { return std::tuple(hit.distance, hit.image, hit.ordinal); };
-  for (const storage::Hit& hit : more) {
-    auto place = std::ranges::find(hits, hit.image, &storage::Hit::image);
-    if (place == hits.end() && !full()) {
-      place = hits.insert(place, hit);
-    } else if (place = std::min(place, hits.end() - 1); rank(*place) <= rank(hit)) {
-      continue;
-    }
-    for (; place != hits.begin() && rank(hit) < rank(place[-1]); --place) {
-      *place = place[-1];
-    }
-    *place = hit;
+  if (wanted_hits > kFirstHits && unwidened_hits.empty()) {
+    unwidened_hits.assign(hits.begin(), hits.end());
   }
+  hits.insert(hits.end(), more.begin(), more.end());
+  std::ranges::sort(hits, {}, [](const storage::Hit& hit) { return std::tuple(hit.image, hit.distance, hit.ordinal); });
+  hits.erase(std::ranges::unique(hits, {}, &storage::Hit::image).begin(), hits.end());
+  std::ranges::sort(hits, {}, [](const storage::Hit& hit) { return std::pair(hit.distance, hit.image); });
+  hits.resize(std::min<size_t>(hits.size(), wanted_hits));
+}
+
+std::span<const storage::Hit> Findings::first_hits() const {
+  const auto all = unwidened_hits.empty() ? std::span(hits.data(), hits.size()) : std::span(unwidened_hits);
+  return all.first(std::min<size_t>(all.size(), kFirstHits));
 }
 
 bool Findings::may_hide_matches() const { return full() && static_cast<float>(hits.back().distance) < kFarthestMatch; }
 
 uint16_t Findings::limit_of_near() const {
   return static_cast<uint16_t>(std::min(kFarthestMatch, kNearShareOfBackground * static_cast<float>(background + 1)));
+}
+
+bool Findings::may_be_swamped() const {
+  return full() && !on_overlay && hits.back().distance >= limit_of_near() && hits.back().distance < kFarthestOfSwarm;
+}
+
+uint16_t Findings::limit_of_hidden() const {
+  return may_be_swamped() ? static_cast<uint16_t>(
+                                std::min(kHiddenShareOfBackground * static_cast<float>(background), kFarthestHidden))
+                          : limit_of_near();
 }
 
 bool Findings::may_match(const storage::Hit& hit) const {
@@ -175,6 +171,16 @@ float Findings::distinction(const storage::Hit& hit) const {
 float Findings::closeness(const storage::Hit& hit) const {
   return nearness(hit.distance,
                   std::clamp(kCloseShareOfBackground * static_cast<float>(background), kAlwaysClose, kNeverClose));
+}
+
+bool is_about_as_near(uint16_t distance, uint16_t other) {
+  return static_cast<float>(distance) <= kSpreadOfCrowd * static_cast<float>(other);
+}
+
+uint16_t median_of(std::vector<uint16_t> distances) {
+  const auto middle = distances.begin() + (std::ssize(distances) / 2);
+  std::ranges::nth_element(distances, middle);
+  return *middle;
 }
 
 std::vector<Candidate> count_votes(std::span<const Findings> findings, std::span<const vision::Keypoint> keypoints,
@@ -204,18 +210,25 @@ std::vector<Candidate> count_votes(std::span<const Findings> findings, std::span
   return candidates;
 }
 
-std::vector<Recurrence> count_recurrences(std::span<const Findings> findings) {
-  return recurrences_where(findings, [](const Findings& found, const storage::Hit&) { return found.is_all_near(); });
-}
-
-std::vector<dht::Key> recurring_matches(std::span<const Findings> findings) {
-  std::vector<dht::Key> images;
-  for (const auto [image, lookups] : recurrences_where(findings, std::mem_fn(&Findings::may_match))) {
-    if (lookups >= kLeastRecurrence) {
-      images.push_back(image);
+std::vector<Recurrence> count_recurrences(std::span<const Findings> findings,
+                                          const std::function<bool(const Findings&, const storage::Hit&)>& counts) {
+  boost::unordered_flat_map<dht::Key, size_t, std::hash<dht::Key>> lookups(kFirstHits * findings.size());
+  for (const Findings& found : findings) {
+    for (const storage::Hit& hit : found.hits) {
+      if (counts(found, hit)) {
+        ++lookups[hit.image];
+      }
     }
   }
-  return images;
+  std::vector<Recurrence> recurrences;
+  recurrences.reserve(lookups.size());
+  for (const auto& [image, count] : lookups) {
+    recurrences.push_back({image, count});
+  }
+  boost::sort::pdqsort_branchless(recurrences.begin(), recurrences.end(), [](const Recurrence& a, const Recurrence& b) {
+    return a.lookups == b.lookups ? a.image > b.image : a.lookups > b.lookups;
+  });
+  return recurrences;
 }
 
 }  // namespace mosaic::search

@@ -3,6 +3,7 @@
 
 #include <boost/container/small_vector.hpp>
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -24,10 +25,14 @@ struct Findings {
   // The descriptor lies on a caption, a frame or a backdrop that an unrelated image has too, and so it does not vote.
   bool on_overlay = false;
   // Nearest first, one for each image, and at most `wanted_hits`.
-  boost::container::small_vector<storage::Hit, 4> hits;
+  boost::container::small_vector<storage::Hit, size_t{2} * kFirstHits> hits;
+  // What `hits` were before the first longer answer came, if one has.
+  std::vector<storage::Hit> unwidened_hits;
 
   // Merges in an answer from another word, or a longer one from the same.
   void add(std::span<const storage::Hit> more, uint16_t their_background);
+  // Those of the first answers.
+  std::span<const storage::Hit> first_hits() const;
   // Whether the index may hold further hits.
   bool full() const { return hits.size() == wanted_hits; }
   // Whether those may be near enough to say anything.
@@ -36,6 +41,12 @@ struct Findings {
   // standing out.
   bool is_all_near() const { return full() && !on_overlay && hits.back().distance < limit_of_near(); }
   uint16_t limit_of_near() const;
+  // Whether all the hits are as near as copies, and the background is hardly farther. Either the collection is dense
+  // here, or thousands of copies make up the background.
+  bool may_be_swamped() const;
+  bool may_hide_copies() const { return is_all_near() || may_be_swamped(); }
+  // How far the copies that it may hide would be.
+  uint16_t limit_of_hidden() const;
   // Whether an edited copy may be that far, even if nearer copies make up the background.
   bool may_match(const storage::Hit& hit) const;
   // From 0 to 1: how far the hit stands out from the last one. Unrelated images give about 0.1.
@@ -45,6 +56,11 @@ struct Findings {
   // The closeness of the last hit. It is high if the descriptor is in many copies, or in many unrelated images.
   float crowding() const { return full() && !on_overlay ? closeness(hits.back()) : 0; }
 };
+
+// Whether two hits could well be of one crowd, given that `distance` is not the less.
+bool is_about_as_near(uint16_t distance, uint16_t other);
+// REQUIRES: there is one at least.
+uint16_t median_of(std::vector<uint16_t> distances);
 
 struct Candidate {
   dht::Key image{};
@@ -64,9 +80,8 @@ struct Recurrence {
   size_t lookups = 0;
 };
 
-// The images of the lookups that are all near, those in most of them first.
-std::vector<Recurrence> count_recurrences(std::span<const Findings> findings);
-// The images that may match in kLeastRecurrence lookups or more, those in most of them first.
-std::vector<dht::Key> recurring_matches(std::span<const Findings> findings);
+// The images of the hits that count, those in most lookups first.
+std::vector<Recurrence> count_recurrences(std::span<const Findings> findings,
+                                          const std::function<bool(const Findings&, const storage::Hit&)>& counts);
 
 }  // namespace mosaic::search

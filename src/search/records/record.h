@@ -243,7 +243,7 @@ struct Body {
   std::vector<vision::Inset> insets;
 };
 
-// Unless `live`, only `cleaned_at` and `own` mean anything.
+// Unless `live`, only `cleaned_at`, `lacks_the_sample` and `own` mean anything.
 struct Record {
   ImageId id;
   // Of a crowded image: one of each publisher that fits, beginning with the earliest publishers.
@@ -260,6 +260,8 @@ struct Record {
   bool has_keypoints = false;
   // Set once a removed image has been cleaned up: any posting of it that turns up may be deleted at this version.
   dht::Version cleaned_at = dht::Version::none;
+  // The query had a sample of codes, and the image has too few of them. Its body is then left out.
+  bool lacks_the_sample = false;
 
   // Empty unless asked for.
   Body body;

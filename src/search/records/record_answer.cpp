@@ -160,10 +160,10 @@ void count_listings(const StoredRecord& record, wire::RecordAnswer& answer) {
   answer.set_has_uncounted_listings(record.is_sample);
 }
 
-// A malformed body counts as having it, so that the asker learns of it.
-bool has_the_sample(std::string_view stored, const layout::Summary& summary, const wire::RecordQuestion& question) {
-  const std::optional<Body> body = question.sample().empty() ? std::nullopt : layout::parse_body(stored, summary);
-  if (!body || body->codes.empty()) {
+// A body that is missing or malformed counts as having it, so that the asker learns of that.
+bool has_the_sample(storage::DiskStore& store, const StoredRecord& record, const wire::RecordQuestion& question) {
+  const Body body = question.sample().empty() ? Body() : record.read_any_body(store);
+  if (body.codes.empty()) {
     return true;
   }
   ByteReader codes(question.sample());
@@ -172,7 +172,7 @@ bool has_the_sample(std::string_view stored, const layout::Summary& summary, con
                 std::min<size_t>(question.sample_limits_size(), question.sample().size() / sizeof(vision::Code)));
   size_t found = 0;
   for (const uint32_t limit : limits) {
-    found += vision::nearest(codes.read<vision::Code>(), body->codes).distance < limit ? 1 : 0;
+    found += vision::nearest(codes.read<vision::Code>(), body.codes).distance < limit ? 1 : 0;
   }
   return 4 * found >= limits.size();
 }
@@ -201,10 +201,10 @@ void describe_live(storage::DiskStore& store, const StoredRecord& record, const 
     answer.set_filing(read_filing(store, record.id).value_or(index::Filing()).bytes());
   }
   if (question.body()) {
-    std::optional<storage::StoredValue> body =
-        store.get(record.id.key, layout::part_name(layout::kBodyKind, record.id));
-    if (!body || has_the_sample(body->value, *record.summary, question)) {
-      answer.set_body(body ? std::move(body->value) : "");
+    if (!answer.lacks_the_sample()) {
+      answer.set_body(store.get(record.id.key, layout::part_name(layout::kBodyKind, record.id))
+                          .value_or(storage::StoredValue())
+                          .value);
     }
   } else if (question.thumbnail()) {
     FoundThumbnail found =
@@ -226,6 +226,7 @@ wire::RecordAnswer look_up_record(storage::DiskStore& store, dht::Key key, const
     if (question.own_state()) {
       describe_own(store, record, shown, question, *answer.mutable_own());
     }
+    answer.set_lacks_the_sample(!has_the_sample(store, record, question));
     if (!shown.empty()) {
       describe_live(store, record, shown, question, answer);
       return answer;

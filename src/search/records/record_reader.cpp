@@ -150,6 +150,7 @@ std::optional<Record> RecordReader::parse(std::optional<std::string_view> bytes)
   }
   if (answer.listings().empty()) {
     return Record{.cleaned_at = dht::Version{answer.cleaned_at()},
+                  .lacks_the_sample = answer.lacks_the_sample(),
                   .own = parse_own(answer.own(), {}).value_or(OwnState())};
   }
   const std::optional<layout::Summary> summary = layout::Summary::parse(answer.summary());
@@ -164,6 +165,7 @@ std::optional<Record> RecordReader::parse(std::optional<std::string_view> bytes)
                 .width = summary->width,
                 .height = summary->height,
                 .has_keypoints = summary->keypoint_count > 0,
+                .lacks_the_sample = answer.lacks_the_sample(),
                 .thumbnail = std::move(*answer.mutable_thumbnail()),
                 .counted_listings = answer.counted_listings(),
                 .has_uncounted_listings = answer.has_uncounted_listings()};

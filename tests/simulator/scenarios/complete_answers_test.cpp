@@ -51,6 +51,32 @@ TEST_P(WeakerCopies, HideNoBetterOneFromACompleteAnswer) {
 
 INSTANTIATE_TEST_SUITE_P(Of, WeakerCopies, testing::Values(30, 600, 1600));
 
+// They are the background of their own lookups, so no hit looks near, and none recurs.
+TEST_F(CompleteAnswers, ThousandsOfFaintCopiesAreFoundAndMakeTheAnswerPartial) {
+  const Descriptors picture = fresh(40);
+  for (int i = 0; i < 4000; ++i) {
+    publish(vision::edited(picture, 10, 0, random));
+  }
+  simulation.require_settling();
+  for (const size_t k : {1, 10, 1, 10}) {
+    const SearchAnswer answer = ask({.descriptors = vision::edited(picture, 6, 0, random)}, {.k = k, .min_score = 0.5});
+    EXPECT_TRUE(answer.partial());
+    EXPECT_EQ(answer.results.size(), k);
+  }
+}
+
+TEST_F(CompleteAnswers, TheBestCopyOfACommonPartIsFoundWithoutReadingAllThatShareIt) {
+  const Descriptors part = fresh(50);
+  for (int i = 0; i < 200; ++i) {
+    publish(vision::joined(vision::edited(part, 1, 0, random), fresh(250)));
+  }
+  const ImageId best = publish(vision::edited(part, 4, 0, random));
+  const SearchAnswer answer = ask({.descriptors = vision::joined(part, fresh(250))});
+  EXPECT_FALSE(answer.partial());
+  EXPECT_EQ(answer.results.at(0).record.id, best);
+  EXPECT_LE(peer.node->searcher().candidates_read(), 30);
+}
+
 TEST_F(CompleteAnswers, HundredsOfCopiesAreReadInTimeFromAfar) {
   const Descriptors picture = fresh(400);
   for (int i = 0; i < 400; ++i) {

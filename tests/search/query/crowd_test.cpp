@@ -1,0 +1,96 @@
+// Crowds too large to publish in a test, against an index that only draws their hits.
+#include "search/query/crowd.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <random>
+
+namespace mosaic::search {
+namespace {
+
+struct Swarm {
+  std::string name;
+  uint64_t copies = 0;
+  // Their mean distance, which is also the background.
+  float distance = 0;
+  // Of 88.
+  size_t lookups = 0;
+};
+
+// Each copy has 70% of the descriptors that the swarm shares. The other lookups meet only strangers.
+class ASwarm : public testing::TestWithParam<Swarm> {
+ protected:
+  static constexpr uint64_t kFirstStranger = uint64_t{1} << 40;
+  // A holder scans no more.
+  static constexpr uint64_t kScanned = 25'000;
+
+  ASwarm() {
+    for (uint16_t i = 0; i < 88; ++i) {
+      findings.push_back({.descriptor = i, .wanted_hits = kFirstHits});
+      look_up(findings.back());
+    }
+  }
+
+  static void look_up(Findings& found) {
+    const bool is_shared = found.descriptor < GetParam().lookups;
+    const float mean = is_shared ? GetParam().distance : 800;
+    const uint64_t images = is_shared ? GetParam().copies : 1000;
+    std::mt19937_64 random(found.descriptor);
+    std::normal_distribution<float> distance(mean, mean / 8);
+    std::vector<storage::Hit> hits;
+    for (uint64_t i = 0, first = random() % images; i < std::min(images, kScanned); ++i) {
+      if (random() % 10 < 7) {
+        hits.push_back({.image = dht::Key{((first + i) % images) + (is_shared ? 0 : kFirstStranger)},
+                        .ordinal = found.descriptor,
+                        .distance = static_cast<uint16_t>(distance(random))});
+      }
+    }
+    found.add(hits, static_cast<uint16_t>(mean));
+  }
+
+  bool read(const std::vector<dht::Key>& images) {
+    for (const dht::Key image : images) {
+      shortlist.set_standing(image, image < dht::Key{kFirstStranger} ? Standing::convincing : Standing::unlike);
+    }
+    return !images.empty();
+  }
+
+  Crowd search() {
+    while (read(shortlist.worth_reading(count_votes(findings, {}, Shortlist::kFaintVotes), findings)) ||
+           read(shortlist.take_probes(findings))) {
+    }
+    for (;;) {
+      Crowd crowd = Crowd::in(findings, shortlist, verdicts);
+      for (const size_t i : crowd.to_widen) {
+        findings[i].wanted_hits = shortlist.widened_hits(findings[i]);
+        look_up(findings[i]);
+      }
+      if (!read(crowd.to_read) && crowd.to_widen.empty()) {
+        return crowd;
+      }
+    }
+  }
+
+  std::vector<Findings> findings;
+  Shortlist shortlist{10, false};
+  const QueryImage query{.body = {.codes = std::vector<vision::Code>(88)}};
+  const Verdicts verdicts{query};
+};
+
+TEST_P(ASwarm, IsReadToItsEndOrCutShort) {
+  const bool is_too_large = GetParam().copies > Shortlist::kWidestHits;
+  EXPECT_EQ(search().is_cut_short, is_too_large);
+  EXPECT_GE(shortlist.count(Standing::convincing), is_too_large ? 10 : GetParam().copies * 95 / 100);
+}
+
+INSTANTIATE_TEST_SUITE_P(Of, ASwarm,
+                         testing::Values(Swarm{"AThousand", 1000, 150, 88}, Swarm{"EightThousand", 8000, 150, 88},
+                                         Swarm{"TenMillion", 10'000'000, 150, 88},
+                                         Swarm{"AThousandFaintOnes", 1000, 340, 88},
+                                         Swarm{"AMillionFaintOnes", 1'000'000, 340, 88},
+                                         Swarm{"AMillionOfASmallPart", 1'000'000, 200, 10}),
+                         [](const auto& test) { return test.param.name; });
+
+}  // namespace
+}  // namespace mosaic::search

@@ -1,0 +1,71 @@
+// Searches between the removal of many images and their clean-up.
+#include <gtest/gtest.h>
+
+#include "tests/simulator/simulation.h"
+#include "tests/vision/made_up_descriptors.h"
+
+namespace mosaic::simulator {
+namespace {
+
+using search::ImageId;
+using vision::Descriptors;
+
+class ATakedown : public testing::Test {
+ protected:
+  ATakedown() { simulation.require_settling(); }
+
+  Descriptors fresh(size_t count) { return vision::made_up_descriptors(count, random); }
+  Time soon() { return peer.host.clock().now() + 10s; }
+  ImageId publish(Descriptors image) {
+    return *simulation.world.run(peer.node->publisher().publish({.descriptors = std::move(image)}, {}, soon()));
+  }
+
+  // Removes the doomed images, and searches while their postings are still there.
+  search::SearchAnswer remove_and_ask(Descriptors query) {
+    simulation.require_settling();
+    const uint64_t postings = peer.node->store().totals().postings;
+    const auto remove = [this](ImageId id) { return peer.node->publisher().remove(id, std::nullopt, soon()); };
+    std::vector<decltype(remove({}))> removals;
+    std::ranges::transform(doomed, std::back_inserter(removals), remove);
+    for (const auto& removal : simulation.world.run(when_all(peer.host.clock(), std::move(removals)))) {
+      EXPECT_TRUE(removal);
+    }
+    search::SearchAnswer answer = *simulation.world.run(
+        peer.node->searcher().search({.image = vision::Features{.descriptors = std::move(query)}}));
+    EXPECT_EQ(peer.node->store().totals().postings, postings);
+    EXPECT_FALSE(answer.partial());
+    return answer;
+  }
+
+  Simulation simulation{1, {.peers = 4, .store = {.min_free_bytes = 0}, .index = {.split_at = 3000}}};
+  Peer& peer = simulation.cluster.peer(0);
+  std::mt19937 random{1};
+  std::vector<ImageId> doomed;
+};
+
+TEST_F(ATakedown, OfStrangersCostsASearchNoFurtherRecords) {
+  const Descriptors texture = fresh(24);
+  for (size_t i = 0; i < 5 * texture.size(); ++i) {
+    const ImageId id = publish(vision::joined(vision::edited({texture[i % texture.size()]}, 15, 0, random), fresh(20)));
+    if (i % 5 != 0) {
+      doomed.push_back(id);
+    }
+  }
+  remove_and_ask(vision::joined(texture, fresh(20)));
+  EXPECT_LE(peer.node->searcher().candidates_read(), 5);
+}
+
+TEST_F(ATakedown, OfFaintCopiesHidesNoLiveOne) {
+  const Descriptors picture = fresh(100);
+  for (int i = 0; i < 40; ++i) {
+    publish(fresh(100));
+  }
+  for (int i = 0; i < 100; ++i) {
+    doomed.push_back(publish(vision::edited(picture, 14, 0, random)));
+  }
+  const ImageId live = publish(vision::edited(picture, 17, 0, random));
+  EXPECT_EQ(remove_and_ask(picture).results.at(0).record.id, live);
+}
+
+}  // namespace
+}  // namespace mosaic::simulator
