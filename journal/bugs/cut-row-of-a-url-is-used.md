@@ -43,3 +43,5 @@ A link that yields a blank picture counts as yielding one.
 We did not suspect every short link after a short row. That would refuse sound tables that mix files and URLs, and let each dead URL fail its neighbour.
 By reading, a row with breaks in two cells, each just before a link, can still pass. All six cases of `test_a_cut_row_changes_no_listing` failed before, and `test_short_rows_of_pictures_without_endings_are_no_cut` is the control.
 It has a price, which the tester of this fix, a model, met in 8 of 1,200 random sound tables. A file's short row and a following short row of a URL without an ending both fail if they add up to one row, now wherever `file` stands. The message says what to do.
+
+**After 0.6.0.** [A refusal](../refusing-in-a-sync.md) has replaced these guesses, and the tests that were expected to fail now pass.

@@ -27,3 +27,5 @@ A sixth tester, a model, lost a JPEG that was typed both `StillImage` and `Movin
 
 **Still open.** A video without a format, or a model in an `image/` format that we do not know, hides the picture behind it in a choice. The sync fails, as in 0.5.0, and `--force` then removes that picture's listing.
 Trying such options last would instead delete a listed animation in silence. Two rows of the test had been given a format, which hid this. They are back as the expected failure `test_a_video_without_a_format_is_passed_over`.
+
+**After 0.6.0.** The rule for a body that is typed both ways had made `--delete` remove a frame that an image service gives of it. Only the video itself is now passed over. The test is `test_a_frame_that_an_image_service_gives_of_a_video_is_a_picture`.

@@ -34,3 +34,5 @@ The site now takes the space's part: the URL must be on the row's own site, or e
 `test_an_unclosed_quote_is_refused` is expected to fail for both. In turn, a sound note is refused if a line has such a link to the row's own site in the file's column, and the note has a row's worth of separators.
 
 Of that tester's 1,200 badly quoted tables of URLs, 1,186 are now refused, and the 14 others have short rows. Eight of its 1,200 sound ones with random notes are refused too. No tester has had this last form.
+
+**After 0.6.0.** [A refusal](../refusing-in-a-sync.md) has replaced these guesses, and the tests that were expected to fail now pass.

@@ -32,3 +32,5 @@ We could not reuse the doubt of a new picture, whose "another work" clears all t
 The tester of this fix, a model, showed that, and that a rescan which returned scanned once more raised none either. It does now.
 
 **Test.** `test_a_rescan_that_was_deleted_with_its_original_is_offered_the_texts`, which was an expected failure, and `test_an_original_that_was_deleted_with_its_rescan_returns_without_a_doubt`.
+
+**After 0.6.0.** Those of one run now raise the doubt too, and that test passes. It costs a question for a filling of a form that returns alone, and lacks a kind of text that another of its batch had.

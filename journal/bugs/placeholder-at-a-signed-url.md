@@ -65,3 +65,5 @@ The next tester, a model, found two more, both open. That fix makes a URL that w
 
 We stopped there. Five rounds of this guess each traded a loss for a refusal or the reverse, since a dropped row beside new twins and an outage can look the same.
 An end needs something that names a row across exports, such as the manifest's `listing name`, or a note that keeps a hash of the path.
+
+**After 0.6.0.** [A refusal](../refusing-in-a-sync.md) has replaced these guesses, and the tests that were expected to fail now pass.

@@ -9,3 +9,5 @@
 **Cost.** Whoever really gives several works one picture must confirm each, or give `--force`.
 
 **Test.** `test_one_placeholder_does_not_replace_several_pictures` and `test_a_picture_that_is_back_after_a_placeholder_is_not_skipped`, which failed before. `test_a_placeholder_at_one_url_replaces_nothing` is expected to fail.
+
+**After 0.6.0.** [A refusal](../refusing-in-a-sync.md) has replaced these guesses, and the tests that were expected to fail now pass.

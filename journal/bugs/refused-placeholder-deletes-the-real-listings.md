@@ -9,3 +9,5 @@
 **Cost.** Such a listing stays until its row or file goes, or it is replaced or removed.
 
 **Test.** `test_a_placeholder_that_is_kept_out_ends_no_listing_of_a_url` and `test_a_placeholder_that_is_kept_out_ends_no_listings_of_several_files`, which failed before.
+
+**After 0.6.0.** Every skipped file now spares its listing, and the sync names that with the command that removes it. So nothing stays in silence.

@@ -54,3 +54,5 @@ Six cases of `test_a_sync_keeps_the_sound_picture_where_the_length_tells_nothing
 
 **Still open** is damage that changes the length, and that no decoder sees. An uncompressed file is then byte for byte a sound one of another picture.
 `test_a_file_that_was_copied_as_text_does_not_replace_the_sound_one` is expected to fail.
+
+**After 0.6.0.** [Only a copy replaces a picture](../refusing-in-a-sync.md), and that test passes. Damage that changes the length and leaves the look still replaces, until the sound file is back.

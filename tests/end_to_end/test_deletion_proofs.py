@@ -135,11 +135,16 @@ def test_a_placeholder_ends_no_listing_of_a_url_that_is_signed_anew(peer, client
     assert before - sync(2, ALL[:3]) == {deleted}
 
 
-def test_a_placeholder_that_is_kept_out_ends_no_listings_of_several_files(peer, client, scan, folder):
+@pytest.mark.parametrize("count", [1, 2])
+def test_a_placeholder_that_is_kept_out_ends_no_listing_of_a_file(peer, client, scan, folder, count):
     peer.run("remove", "--keep-out", scan("placeholder.tif", 9))
-    scan("f/1.tif", 9), scan("f/2.tif", 9)
-    peer.run("publish", "f", "--replace", "--delete")
+    for name in ALL[:count]:
+        scan(f"f/{name}", 9)
+    gone = peer.ask("publish", "f", "--replace", "--delete")["gone"]
     assert names(client) == ALL
+    for listing in gone:
+        follow(peer, listing)
+    assert names(client) == ALL[count:]
 
 
 @pytest.mark.parametrize("name", [".cover.tif", "#recycle/5.tif"])

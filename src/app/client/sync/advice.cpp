@@ -261,8 +261,8 @@ Json explain_other_claim(const Entry& orphan, bool is_ours, const PeerOptions& p
       peer);
 }
 
-Json explain_changed_url(const Entry& orphan, const PeerOptions& peer) {
-  return offer_to_remove(orphan, "its URL has another query now, and yields no copy of this picture", peer);
+Json explain_missing_copy(const Entry& orphan, const PeerOptions& peer) {
+  return offer_to_remove(orphan, "its file or URL is there, and yields no copy of this picture", peer);
 }
 
 std::string reason_for(const Doubt& doubt) {

@@ -19,6 +19,6 @@ Json explain_possible_rescan(const Entry& orphan, ImageId page, const Texts& tex
                              size_t position, const PublishOptions& options, const PeerOptions& peer);
 // `is_ours` says whether the command has had the listing too.
 Json explain_other_claim(const Entry& orphan, bool is_ours, const PeerOptions& peer);
-Json explain_changed_url(const Entry& orphan, const PeerOptions& peer);
+Json explain_missing_copy(const Entry& orphan, const PeerOptions& peer);
 
 }  // namespace mosaic::app::client::sync

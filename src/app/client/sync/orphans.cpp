@@ -57,6 +57,12 @@ void require_all_files_known(const Selection& selection, const Holdings& holding
   }
 }
 
+bool is_from(const Entry& entry, const File& file) {
+  return std::ranges::any_of(entry.note->claims, [&](const Claim& claim) {
+    return claim.collection == file.collection && claim.place == file.place;
+  });
+}
+
 struct Orphan {
   const Entry* entry = nullptr;
   // One of the command's, which had its file.
@@ -110,9 +116,6 @@ class Orphans {
       if (file.is_remote) {
         urls_named_[without_hidden_query(file.name)].push_back(&file);
       }
-      if (file.pages.size() == 1 && any(holdings_.named(tag_of(file.name)), &Entry::is_live)) {
-        ++listed_names_showing_[file.pages.front().id];
-      }
     }
   }
 
@@ -133,8 +136,8 @@ class Orphans {
       listing["removed"] = false;
       listing.update(orphan.doubt.is_null() ? Json::object() : orphan.doubt);
       if (!options_.deletes) {
-        fmt::print(stderr, "note: {} stays listed though its file or row is gone; {}\n", shown(listing["name"]),
-                   printable(listing.value("message", "--delete removes it")));
+        fmt::print(stderr, "note: {} stays listed though its file, row or picture is gone; {}\n",
+                   shown(listing["name"]), printable(listing.value("message", "--delete removes it")));
       }
     }
     if (options_.deletes) {
@@ -151,11 +154,6 @@ class Orphans {
   }
 
  private:
-  // The user may have kept a placeholder out, and it then raises no doubt.
-  bool may_be_placeholder(const File& file) {
-    return file.is_remote || (file.pages.size() == 1 && listed_names_showing_[file.pages.front().id] > 1);
-  }
-
   // A signed URL has another query in each export. Its listing stays until the new one yields a copy of its picture, or
   // one that was there before it.
   bool awaits_url(const Entry& entry) {
@@ -176,16 +174,20 @@ class Orphans {
     return std::ranges::any_of(files_named_[entry.live->name], [&](size_t position) {
       const File& file = selection_.files[position];
       const bool is_unsettled = file.pages.empty() || file.has_failed || plan_.doubts.contains(position);
-      const auto is_its_claim = [&](const Claim& claim) {
-        return claim.collection == file.collection && (is_unsettled || claim.place == file.place);
-      };
       const auto follows_it = [&](const Page& page) {
         return holdings_.at({entry.key.name, page.id}).live || likeness_.compare(page.id, entry.key.image).is_alike;
       };
       return std::ranges::any_of(file.pages, [&](const Page& page) { return page.is(entry.key.image); }) ||
-             (std::ranges::any_of(entry.note->claims, is_its_claim) &&
-              (is_unsettled || may_be_placeholder(file) || std::ranges::any_of(file.pages, follows_it)));
+             (is_unsettled ? std::ranges::count(entry.note->claims, file.collection, &Claim::collection) > 0
+                           : is_from(entry, file) && std::ranges::any_of(file.pages, follows_it));
     });
+  }
+
+  // What it shows instead may be a placeholder that the user has kept out, and that therefore raises no doubt.
+  bool awaits_file(const Entry& entry) {
+    return awaits_url(entry) || std::ranges::any_of(files_named_[entry.live->name], [&](size_t position) {
+             return is_from(entry, selection_.files[position]);
+           });
   }
 
   bool was_ours(const Entry& entry) const {
@@ -234,10 +236,10 @@ class Orphans {
     const auto holds_here = [&](const Claim& claim) { return !claim.has_lapsed && selection_.speaks_for(claim); };
     const bool is_there =
         disputed_.contains(entry.key.image) || has_file(entry) || std::ranges::any_of(orphan.claims, holds_here);
-    if (is_there || awaits_url(entry)) {
+    if (is_there || awaits_file(entry)) {
       kept_[ours->collection].push_back(&entry);
       if (!is_there) {
-        orphans_.push_back({&entry, ours->collection, before, explain_changed_url(entry, workers_.options())});
+        orphans_.push_back({&entry, ours->collection, before, explain_missing_copy(entry, workers_.options())});
       }
       return true;
     }
@@ -500,7 +502,6 @@ class Orphans {
   const std::set<ImageId> disputed_ = disputed_images(selection_, plan_);
   std::map<std::string, std::vector<size_t>> files_named_;
   std::map<std::string_view, std::vector<const File*>> urls_named_;
-  std::map<ImageId, size_t> listed_names_showing_;
   std::vector<Orphan> orphans_;
   std::map<Key, std::vector<Claim>> receipts_;
   std::filesystem::path blind_spot_;

@@ -19,6 +19,7 @@
 #include "app/client/sync/scout.h"
 #include "app/client/sync/sender.h"
 #include "app/client/sync/undo_file.h"
+#include "search/records/record.h"
 
 namespace mosaic::app::client::sync {
 namespace {
@@ -27,6 +28,13 @@ namespace {
 constexpr size_t kMostPlans = 8;
 // So many pictures can have a twin moving at a time.
 constexpr size_t kTurnsOfTwins = 256;
+
+// At most.
+size_t room_of(const Listing& listing) {
+  constexpr size_t kBytesBesideTexts = 80;
+  return std::transform_reduce(listing.texts.begin(), listing.texts.end(), kBytesBesideTexts + listing.name.size(),
+                               std::plus(), std::ranges::size);
+}
 
 // Empty if it has no lasting name.
 std::string source_of_urls(const PublishOptions& options) {
@@ -325,10 +333,18 @@ class Sync {
     return is_as_planned;
   }
 
-  // Files that move one picture take turns, so that its listings need room for only one more.
+  // Files that move one picture take turns, unless it has room for all its listings twice.
   std::unique_lock<std::mutex> turn_among_twins(std::span<const Write> writes) {
     const auto move = std::ranges::find(writes, Write::Cause::moved, &Write::cause);
-    if (move == writes.end() || std::ranges::count(writes, Write::Kind::put, &Write::kind) == 0) {
+    const auto put = std::ranges::find(writes, Write::Kind::put, &Write::kind);
+    if (move == writes.end() || put == writes.end()) {
+      return {};
+    }
+    size_t bytes = 0;
+    for (const Entry& entry : survey_.of(move->key.image)) {
+      bytes += entry.live ? room_of(*entry.live) + room_of(put->listing) : 0;
+    }
+    if (bytes <= search::kMaxListingBytesPerPublisher) {
       return {};
     }
     return std::unique_lock(turns_[move->key.image.tail % turns_.size()]);
