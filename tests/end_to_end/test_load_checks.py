@@ -54,6 +54,39 @@ def test_a_trained_seed_gives_a_network_its_words(tmp_path):
         wait_for(lambda: network.peers[1].status()["vocabulary"]["words"] == words, "the seed's words")
 
 
+def test_a_complete_answer_without_the_famous_picture_fails_the_run():
+    code, summary = load(None, "--famous", 20)
+    assert code == 1
+    assert "among its copies" in summary["first_problems"][0]
+
+
+def test_a_takedown_that_leaves_an_image_fails_its_check():
+    with serving("ignores removals") as url:
+        mosaic("load", "preload", "--peer", url, "--images", 4)
+        done = mosaic("load", "takedown", "--peer", url, "--images", 4, "--verify", check=False)
+    assert done.returncode == 1
+    assert "removed image" in done.stdout
+
+
+def test_a_crowd_is_published_searched_and_taken_down():
+    def search_for_famous():
+        rates = ("--famous", 10, "--searches", 0, "--publishes", 0, "--removals", 0)
+        summary = network.load(*rates, "--duration", 2, "--run", 1)
+        assert summary["checked"]["found"] > 0
+        return summary["peers"]["records_per_search"]
+
+    images = ("--images", 20, "--sharing", 0.5)
+    with running_network(3) as network:
+        network.load("preload", *images)
+        assert network.load("crowd", "--copies", 40)["publish"]["complete"] == 41
+        assert search_for_famous() > 30
+        assert network.load("takedown", "--copies", 40, "--verify")["checked"]["gone"] == 40
+        assert network.load("takedown", *images, "--from", 15, "--verify")["checked"]["gone"] == 5
+        assert network.load("verify", "--images", 15, "--sharing", 0.5)["checked"]["audited"] == 15
+        wait_for(lambda: network.peers[0].status()["stored"]["postings"] == 16 * 300, "the clean-up")
+        assert search_for_famous() < 5
+
+
 def generator(url, report):
     """A run that outlasts any test."""
     mix = ("--searches", 20, "--publishes", 40, "--removals", 10, "--duration", 100_000, "--out", report)

@@ -1,8 +1,11 @@
 #include <gtest/gtest.h>
 
 #include <cmath>
+#include <map>
 #include <nlohmann/json.hpp>
+#include <numeric>
 
+#include "tools/load/corpus.h"
 #include "tools/load/ledger.h"
 #include "tools/load/search_answer.h"
 #include "tools/load/summary.h"
@@ -30,6 +33,24 @@ TEST(LoadReport, MergedPercentilesAreThoseOfAllRequests) {
   EXPECT_EQ(search["sent"], 1000);
   EXPECT_NEAR(search["p50_ms"], 500, 3);
   EXPECT_NEAR(search["p99_ms"], 990, 6);
+}
+
+TEST(LoadCorpus, TheGivenShareOfImagesCarriesOneOfTwoParts) {
+  const Corpus plain({.preloaded = 400});
+  const Corpus sharing({.preloaded = 400, .sharing = 0.25});
+  std::map<vision::Descriptor, int> carriers;
+  for (uint64_t number = 0; number < 400; ++number) {
+    const vision::Features image = sharing.image(number);
+    if (image.descriptors != plain.image(number).descriptors) {
+      ++carriers[image.descriptors.front()];
+    }
+    EXPECT_EQ(std::inner_product(image.descriptors.begin(), image.descriptors.end(),
+                                 sharing.with_one_descriptor_changed(number).descriptors.begin(), 0, std::plus(),
+                                 std::not_equal_to()),
+              1);
+  }
+  ASSERT_EQ(carriers.size(), 2);
+  EXPECT_NEAR(carriers.begin()->second + carriers.rbegin()->second, 100, 25);
 }
 
 TEST(LoadReport, RefusalsCannotImproveTheCompletePercentile) {

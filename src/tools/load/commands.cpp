@@ -35,6 +35,7 @@ struct Arguments {
   std::optional<double> start_at;
   bool may_start_late = false;
   bool verify_afterwards = false;
+  uint64_t copies = 0;
   SeedOptions seed;
 
   bool as_json = false;
@@ -81,6 +82,14 @@ void load_network(Arguments& arguments, const std::function<Report(LoadContext)>
   finish(work({corpus, targets, arguments.driver, app::SteadyClock::now()}), arguments);
 }
 
+Report verified(Report run, const Arguments& arguments, LoadContext context) {
+  if (arguments.verify_afterwards && !asked_to_stop()) {
+    context.start = app::SteadyClock::now();
+    run.merge_checks(verify_run(context, arguments.pass, run));
+  }
+  return run;
+}
+
 Report run_mix(Arguments& arguments, LoadContext context) {
   OpenLoopOptions& options = arguments.open_loop;
   const double now_s = Seconds(std::chrono::system_clock::now().time_since_epoch()).count();
@@ -94,13 +103,7 @@ Report run_mix(Arguments& arguments, LoadContext context) {
   context.start = after(app::SteadyClock::now(), std::max(begin_s - now_s, kSetUpS) + options.warm_up_s);
   catch_stop_signals();
   Progress progress(arguments.output);
-  Report report = run_open_loop(context, options, progress);
-
-  if (arguments.verify_afterwards && !asked_to_stop()) {
-    context.start = app::SteadyClock::now();
-    report.merge_checks(verify_run(context, arguments.pass, report));
-  }
-  return report;
+  return verified(run_open_loop(context, options, progress), arguments, context);
 }
 
 Report merge_files(const std::vector<fs::path>& files) {
@@ -116,13 +119,12 @@ Report merge_files(const std::vector<fs::path>& files) {
 }
 
 void export_copy_set(const CorpusOptions& options, const fs::path& folder) {
-  const vision::synthetic::Generator generator(options.synthetic);
+  const Corpus corpus({.preloaded = options.preloaded, .synthetic = options.synthetic, .sharing = options.sharing});
   fs::create_directories(folder);
-  CopySetFile::write(folder / "collection", options.preloaded,
-                     [&](uint64_t number) { return generator.image(number); });
+  CopySetFile::write(folder / "collection", options.preloaded, [&](uint64_t number) { return corpus.image(number); });
   for (const Edit edit : {Edit::easy, Edit::hard}) {
     CopySetFile::write(folder / name_of(edit), std::min(options.preloaded, kMostExportedCopies),
-                       [&](uint64_t number) { return generator.edited_copy(number, edit, 0, number); });
+                       [&](uint64_t number) { return corpus.copy(edit, number, 0, number).features; });
   }
 }
 
@@ -157,6 +159,8 @@ void add_corpus_options(CLI::App& load, CorpusOptions& corpus) {
   load.add_option("--copy-set", corpus.copy_set, "Take the preload and its copies from this folder")
       ->check(CLI::ExistingDirectory);
   load.add_option("--seed", corpus.synthetic.seed, "Chooses the synthetic images");
+  load.add_option("--sharing", corpus.sharing, "The share of them that carry a common part, such as a logo")
+      ->check(CLI::Range(0.0, 1.0).description(""));
   load.add_option("--images-per-era", corpus.synthetic.images_per_era, "New clusters appear this often")
       ->check(CLI::PositiveNumber);
 }
@@ -168,6 +172,7 @@ void add_mix_options(CLI::App& load, Arguments& arguments) {
            load.add_option("--searches", mix.searches, "A second, from this generator"),
            load.add_option("--publishes", mix.publishes, "A second, of new images"),
            load.add_option("--removals", mix.removals, "A second, of images that this run published"),
+           load.add_option("--famous", mix.famous, "Further searches a second, for the picture of `load crowd`"),
            load.add_option("--warm-up", mix.warm_up_s, "Seconds before counting begins"),
            load.add_option("--zipf", mix.zipf_exponent, "The skew of popularity; 0 is uniform"),
            load.add_option("--hot-change", mix.hot_change_s, "Seconds after which other things are hot; 0 is never"),
@@ -184,7 +189,7 @@ void add_mix_options(CLI::App& load, Arguments& arguments) {
 }
 
 void add_pass_and_output_options(CLI::App& load, Arguments& arguments) {
-  load.option_defaults()->group("For preload, verify and recall");
+  load.option_defaults()->group("For preload, crowd, takedown, verify and recall");
   PassOptions& pass = arguments.pass;
   load.add_option("--concurrency", pass.concurrency, "Requests in flight")->check(CLI::Range(1, 2000));
   load.add_option("--rate", pass.rate, "At most this many images a second; 0 is no limit")
@@ -232,6 +237,30 @@ void add_load_commands(CLI::App& program) {
   };
   add_pass("preload", "Publish the first --images images, as fast as the network takes them", &preload);
   add_pass("recall", "Ask once for each edited copy, and for as many unrelated images", &measure_recall);
+
+  const auto add_copies = [arguments](CLI::App* step, const char* description) {
+    return step->add_option("--copies", arguments->copies, description)
+        ->check(CLI::Range(uint64_t{1}, Corpus::kMostCopies).description(""));
+  };
+  CLI::App* crowd = add_step("crowd", "Publish one famous picture, and many edited copies of it");
+  add_copies(crowd, "How many")->required();
+  crowd->callback([arguments] {
+    load_network(*arguments, [&](const LoadContext& context) {
+      return publish_crowd(context, arguments->pass, arguments->copies);
+    });
+  });
+
+  CLI::App* takedown =
+      add_step("takedown", "Remove the preloaded images from --from on, as fast as the network lets it");
+  add_copies(takedown, "Remove instead so many copies of the famous picture");
+  takedown->callback([arguments, require_images] {
+    if (arguments->copies == 0) {
+      require_images();
+    }
+    load_network(*arguments, [&](const LoadContext& context) {
+      return verified(take_down(context, arguments->pass, arguments->copies), *arguments, context);
+    });
+  });
 
   CLI::App* verify = add_step("verify", "Check that each preloaded image is found, and has three copies");
   verify->add_option("--of-run", arguments->paths, "Check instead what the run with this report published and removed")

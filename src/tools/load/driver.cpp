@@ -63,7 +63,7 @@ Task<app::ClientResponse> Driver::send(std::string kind, app::ClientRequest requ
   tally(due).waits["generator.late"].add(app::SteadyClock::now() - due);
 
   // As a user would, try another peer if this one is dead. A write that it may have seen is not repeated.
-  const bool only_reads = kind == "search" || kind == "audit";
+  const bool only_reads = kind != "publish" && kind != "remove";
   app::ClientResponse response{.failure = Failure::not_connected};
   Address peer;
   for (int tried = 0; tried < kPeersTried && http_.running_tasks() <= kMaxRequestsInFlight; ++tried) {
@@ -89,11 +89,11 @@ Task<app::ClientResponse> Driver::send(std::string kind, app::ClientRequest requ
   co_return response;
 }
 
-Task<std::optional<SearchAnswer>> Driver::search(vision::Features query, Instant due) {
+Task<std::optional<SearchAnswer>> Driver::search(vision::Features query, Instant due, std::string kind) {
   const DriverOptions& options = context_.options;
   const std::string target = fmt::format("/v1/search?k={}{}{}", options.results_per_search,
                                          options.search_parameters.empty() ? "" : "&", options.search_parameters);
-  const app::ClientResponse response = co_await send("search", post(target, query), due);
+  const app::ClientResponse response = co_await send(kind, post(target, query), due);
   const auto wait = app::SteadyClock::now() - due;
   if (!response.ok()) {
     co_return std::nullopt;
@@ -105,7 +105,7 @@ Task<std::optional<SearchAnswer>> Driver::search(vision::Features query, Instant
   }
   auto& answer = std::get<SearchAnswer>(read);
   Tally& second = tally(due);
-  second.waits[answer.partial ? "search.partial" : "search.complete"].add(wait);
+  second.waits[kind + (answer.partial ? ".partial" : ".complete")].add(wait);
   second.counts["words.looked_up"] += answer.words_looked_up;
   second.counts["words.pruned"] += answer.words_pruned;
   co_return std::move(answer);

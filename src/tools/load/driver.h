@@ -56,8 +56,8 @@ class Driver {
   app::HttpLoop& http() { return http_; }
   Report& report() { return report_; }
 
-  // Nothing unless a well-formed answer came.
-  Task<std::optional<SearchAnswer>> search(vision::Features query, Instant due);
+  // Nothing unless a well-formed answer came. It is counted under `kind`.
+  Task<std::optional<SearchAnswer>> search(vision::Features query, Instant due, std::string kind = "search");
   Task<WriteOutcome> publish(uint64_t number, vision::Features image, search::ImageId id, Instant due);
   Task<WriteOutcome> remove(search::ImageId id, bool surely_listed, Instant due);
   // The fewest copies of any of the image's postings: zero if there is no such image, and nothing without an answer.

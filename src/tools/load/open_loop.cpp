@@ -13,7 +13,7 @@ using search::ImageId;
 using State = Ledger::State;
 using vision::synthetic::kImagesPerHotSet;
 
-enum class Request : uint8_t { search, publish, remove };
+enum class Request : uint8_t { search, publish, remove, search_for_famous };
 enum class Query : uint8_t { unrelated, easy_copy, hard_copy, preloaded_image, own_image };
 constexpr std::array<double, 5> kQueryShares{0.25, 0.35, 0.25, 0.05, 0.10};
 
@@ -40,11 +40,11 @@ class OpenLoop {
 
   Task<> run() {
     const Instant start = driver_.context().start;
-    const double rate =
-        (options_.searches + options_.publishes + options_.removals) / driver_.context().options.threads;
+    const double rate = (options_.searches + options_.publishes + options_.removals + options_.famous) /
+                        driver_.context().options.threads;
     if (rate > 0) {
       std::exponential_distribution<> gap_s(rate);
-      std::discrete_distribution<> requests{options_.searches, options_.publishes, options_.removals};
+      std::discrete_distribution<> requests{options_.searches, options_.publishes, options_.removals, options_.famous};
       for (double at_s = gap_s(random_) - options_.warm_up_s; at_s < options_.duration_s; at_s += gap_s(random_)) {
         hot_set_ = options_.first_hot_set +
                    (options_.hot_change_s > 0 ? static_cast<uint64_t>(std::max(at_s, 0.0) / options_.hot_change_s) : 0);
@@ -118,6 +118,9 @@ class OpenLoop {
   std::optional<Task<>> prepare(Request request, Instant due) {
     if (request == Request::search) {
       return prepare_search(due);
+    }
+    if (request == Request::search_for_famous) {
+      return search_for_famous(corpus_.query_for_famous(random_()), due);
     }
     if (request == Request::publish) {
       return prepare_publish(due);
@@ -225,6 +228,12 @@ class OpenLoop {
     }
   }
 
+  Task<> search_for_famous(vision::Features query, Instant due) {
+    if (const auto answer = co_await driver_.search(std::move(query), due, "famous")) {
+      driver_.expect_on_top(Corpus::kFamous, famous_, "an edit of it, among its copies", *answer);
+    }
+  }
+
   Task<> search_for_copy(Edit edit, EditedCopy copy, Instant due) {
     if (const auto answer = co_await search(std::move(copy.features), due)) {
       driver_.score_copy(edit, copy.original, *answer, due);
@@ -242,6 +251,7 @@ class OpenLoop {
   const OpenLoopOptions& options_;
   std::function<void()> save_;
   Instant next_save_ = after(app::SteadyClock::now(), kSavingPeriodS);
+  const ImageId famous_ = ImageId::of(corpus_.image(Corpus::kFamous).descriptors);
   Ledger ledger_;
   std::mt19937_64 random_;
   std::discrete_distribution<> queries_{kQueryShares.begin(), kQueryShares.end()};

@@ -15,6 +15,8 @@ struct OpenLoopOptions {
   double searches = 100;
   double publishes = 10;
   double removals = 1;
+  // Further searches, for the famous picture.
+  double famous = 0;
   double warm_up_s = 0;
   double duration_s = 30;
   // The image of rank r is asked for in proportion to 1 / r^zipf_exponent.

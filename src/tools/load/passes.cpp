@@ -44,6 +44,17 @@ class Pass {
     }
   }
 
+  Task<> remove(uint64_t number) {
+    const ImageId id = ImageId::of(driver_.corpus().image(number).descriptors);
+    for (Attempts attempts;
+         co_await driver_.remove(id, false, app::SteadyClock::now()) != WriteOutcome::acknowledged;) {
+      if (!co_await pause(attempts, fmt::format("removing image {}", number))) {
+        co_return;
+      }
+    }
+    driver_.report().removed.push_back(number);
+  }
+
   Task<> verify_published(uint64_t number) {
     const vision::Features image = driver_.corpus().image(number);
     const ImageId id = ImageId::of(image.descriptors);
@@ -152,6 +163,22 @@ Report preload(const LoadContext& context, const PassOptions& options) {
   return drive(context, [&](Driver& driver, unsigned /*thread*/) {
     Pass pass(driver, options);
     pass.run_shared(context.corpus.preloaded(), [&](uint64_t number) { return pass.publish(number); });
+  });
+}
+
+Report publish_crowd(const LoadContext& context, const PassOptions& options, uint64_t copies) {
+  return drive(context, [&](Driver& driver, unsigned /*thread*/) {
+    Pass pass(driver, options);
+    pass.run_shared(1 + copies, [&](uint64_t place) { return pass.publish(Corpus::kFamous + place); });
+  });
+}
+
+Report take_down(const LoadContext& context, const PassOptions& options, uint64_t copies) {
+  const uint64_t first = copies > 0 ? Corpus::kFamous + 1 : 0;
+  return drive(context, [&](Driver& driver, unsigned /*thread*/) {
+    Pass pass(driver, options);
+    pass.run_shared(copies > 0 ? copies : context.corpus.preloaded(),
+                    [&](uint64_t place) { return pass.remove(first + place); });
   });
 }
 

@@ -25,6 +25,10 @@ struct PassOptions {
 
 // Publishes this shard's part of the preload.
 Report preload(const LoadContext& context, const PassOptions& options);
+// Publishes the famous picture, and so many copies of it.
+Report publish_crowd(const LoadContext& context, const PassOptions& options, uint64_t copies);
+// Removes so many of those copies, or with none the preload. The report lists them as removed.
+Report take_down(const LoadContext& context, const PassOptions& options, uint64_t copies);
 // Each preloaded image must be top for itself and with one descriptor changed, and have three copies of every posting.
 Report verify_preload(const LoadContext& context, const PassOptions& options);
 // The same for the images that a run left published, or a sample of them. All that it removed must be gone.

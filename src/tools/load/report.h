@@ -11,8 +11,8 @@
 
 namespace mosaic::tools::load {
 
-// Keys are a kind of request ("search", "publish", "remove", "audit") or of query ("easy", "hard", "unrelated"), a dot,
-// and what became of it.
+// Keys are a kind of request ("search", "famous", "publish", "remove", "audit") or of query ("easy", "hard",
+// "unrelated"), a dot, and what became of it.
 struct Tally {
   void merge(const Tally& other);
   uint64_t count(const std::string& key) const;

@@ -12,10 +12,18 @@ namespace {
 
 using nlohmann::json;
 
-constexpr std::array<const char*, 4> kRequestKinds{"search", "publish", "remove", "audit"};
+constexpr std::array<const char*, 5> kRequestKinds{"search", "famous", "publish", "remove", "audit"};
 constexpr double kMebibyte = 1 << 20;
 
 double ratio(double part, double whole) { return part / whole; }
+
+uint64_t count_answered(const Tally& tally, const std::string& kind) {
+  return tally.waits_of(kind + ".complete").count() + tally.waits_of(kind + ".partial").count();
+}
+
+uint64_t count_answered_searches(const Tally& tally) {
+  return count_answered(tally, "search") + count_answered(tally, "famous");
+}
 
 json summarize_requests(const Tally& tally, const std::string& kind, double seconds) {
   const uint64_t sent = tally.count(kind + ".sent");
@@ -62,6 +70,7 @@ json summarize_peers(const Report& report, const Tally& total) {
 
   json summary{{"measured", report.peers.size()},
                {"unmeasured", report.unmeasured_peers},
+               {"records_per_search", ratio(sums["mosaic_candidates_read_total"], count_answered_searches(total))},
                {"most_private_mib", largest["mosaic_private_memory_bytes"] / kMebibyte},
                {"busiest_over_mean",
                 {{"cpu", busiest_over_mean("process_cpu_seconds_total")},
@@ -74,7 +83,7 @@ json summarize_peers(const Report& report, const Tally& total) {
   for (const std::string kind : kRequestKinds) {
     if (const uint64_t sent = total.count(kind + ".sent"); sent > 0) {
       unit = requests == 0 ? kind : "request";
-      requests += total.waits_of(kind + ".complete").count() + total.waits_of(kind + ".partial").count();
+      requests += count_answered(total, kind);
     }
   }
   if (requests > 0) {
@@ -126,6 +135,9 @@ std::string peers_text(const json& peers) {
                         unit == "peer_second" ? "peer and second" : unit, figure(cost["cpu_ms"], 3),
                         figure(cost["datagrams"], 1), figure(cost["bytes"], 0), figure(cost["postings_scanned"], 0));
   }
+  if (const std::string records = figure(peers["records_per_search"], 1); records != "-") {
+    text += fmt::format("records read by a search: {}\n", records);
+  }
   const json& balance = peers["busiest_over_mean"];
   return text + fmt::format(
                     "{} peers ({} more unmeasured); busiest over mean: CPU {}, lookups {}, postings {}; "
@@ -138,7 +150,7 @@ std::string peers_text(const json& peers) {
 
 json summarize(const Report& report) {
   const Tally total = report.total();
-  const uint64_t answers = total.waits_of("search.complete").count() + total.waits_of("search.partial").count();
+  const uint64_t answers = count_answered_searches(total);
   json summary{
       {"seconds", report.seconds},
       {"wrong_answers", report.wrong_answers},

@@ -16,6 +16,8 @@ struct Swarm {
   float distance = 0;
   // Of 88.
   size_t lookups = 0;
+  // Of the distances, over their mean.
+  float spread = 0.125;
 };
 
 // Each copy has 70% of the descriptors that the swarm shares. The other lookups meet only strangers.
@@ -37,13 +39,13 @@ class ASwarm : public testing::TestWithParam<Swarm> {
     const float mean = is_shared ? GetParam().distance : 800;
     const uint64_t images = is_shared ? GetParam().copies : 1000;
     std::mt19937_64 random(found.descriptor);
-    std::normal_distribution<float> distance(mean, mean / 8);
+    std::normal_distribution<float> distance(mean, mean * GetParam().spread);
     std::vector<storage::Hit> hits;
     for (uint64_t i = 0, first = random() % images; i < std::min(images, kScanned); ++i) {
       if (random() % 10 < 7) {
         hits.push_back({.image = dht::Key{((first + i) % images) + (is_shared ? 0 : kFirstStranger)},
                         .ordinal = found.descriptor,
-                        .distance = static_cast<uint16_t>(distance(random))});
+                        .distance = static_cast<uint16_t>(std::abs(distance(random)))});
       }
     }
     found.add(hits, static_cast<uint16_t>(mean));
@@ -89,6 +91,7 @@ INSTANTIATE_TEST_SUITE_P(Of, ASwarm,
                                          Swarm{"TenMillion", 10'000'000, 150, 88},
                                          Swarm{"AThousandFaintOnes", 1000, 340, 88},
                                          Swarm{"AMillionFaintOnes", 1'000'000, 340, 88},
+                                         Swarm{"AMillionOfUnevenQuality", 1'000'000, 300, 88, 0.2},
                                          Swarm{"AMillionOfASmallPart", 1'000'000, 200, 10}),
                          [](const auto& test) { return test.param.name; });
 
