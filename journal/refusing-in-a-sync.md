@@ -17,6 +17,9 @@ The first draft raised the doubt only where the old image ends. The placeholder 
 
 Letting *every* replaced picture return was not taken: a stale copy of a folder would undo each correction. The note of the present image says which folder listed it, so no guess is needed.
 
+At first a plain sync also published the returning picture. A tester, a model, put a folder back from a backup, and so got a scan listed beside its redacted copy. Without `--replace` that is now a doubt.
+With it the scan returns, since a mended file and a stale one are the same history, and `--replace` asks that the listing follow the file. `remove --keep-out` prevents it.
+
 The check for damage of the same length stays. Under the second rule alone, a rotten copy would stand until someone noticed it.
 Widening it to all files that share features was not taken, since each retouched PNG would need `--force`.
 

@@ -75,6 +75,21 @@ def test_replace_after_a_plain_sync_takes_over_the_texts_and_the_withdrawal(peer
     assert not has_thumbnail(peer, new)
 
 
+@pytest.mark.parametrize("is_asked", [True, False])
+def test_a_scan_does_not_return_beside_its_redacted_copy(peer, scan, is_asked):
+    ids = []
+    for picture in (1, 1.1):
+        scan("scans/a.tif", picture)
+        ids.append(sync(peer, "scans", "--replace")["id"])
+    scan("scans/a.tif", 1)
+    if is_asked:
+        settle(peer, {"scans/a.tif": "--keep-out"}, "scans")
+    else:
+        peer.run("remove", ids[0], "--under", "a.tif", "--keep-out")
+    assert sync(peer, "scans", "--replace")["status"] == "skipped"
+    assert list(titles(peer)) == ids[1:]
+
+
 def test_twins_that_fill_their_room_move_in_one_sync(peer, client, scan):
     for box in range(16):
         scan(f"scans/new/{box}/cover.tif", 1)

@@ -59,7 +59,7 @@ TEST(SyncHistories, RandomOnesKeepEveryPromise) {
     doubts.insert(world.doubts_seen().begin(), world.doubts_seen().end());
   }
   // The model has no manifest's columns, no URLs and no --delete.
-  EXPECT_EQ(doubts.size(), 12);
+  EXPECT_EQ(doubts.size(), 13);
 }
 
 // The last action is a sync.

@@ -66,6 +66,10 @@ class Advice {
         message_ += ". If so, put the sound file back";
         offer(fmt::format("it is sound{}", all_pages), alone() + " --force");
         break;
+      case Kind::replaced_before:
+        offer(fmt::format("it is to take its place again{}", all_pages), alone() + " --replace");
+        offer("it is to stay out", keep_out());
+        break;
       case Kind::removed_twin:
         message_ += ". If it is the removed one, take it out of the folder or settle the other";
         offer(fmt::format("it is the one that you kept{}", all_pages), alone(nullptr, false));
@@ -214,7 +218,7 @@ class Advice {
     for (const ImageId page : doubt_.pages) {
       command += ' ' + page.text();
     }
-    return command + (doubt_.kind == Kind::removed_elsewhere ? option("under", file_.name) : "") + peer_option(peer_);
+    return command + (doubt_.kind != Kind::like_removed ? option("under", file_.name) : "") + peer_option(peer_);
   }
 
   const std::span<const Doubt> doubts_;
@@ -271,6 +275,8 @@ std::string reason_for(const Doubt& doubt) {
       return "the file shows another picture in just as many bytes, and may be damaged";
     case Kind::no_copy:
       return "it is no copy of the earlier image of this name, and may be a placeholder or damaged";
+    case Kind::replaced_before:
+      return "its earlier picture is back, which another had replaced";
     case Kind::removed_twin:
       return "you removed one listing of this picture and kept another, and this file may be either";
     case Kind::removed_elsewhere:

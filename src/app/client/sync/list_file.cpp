@@ -292,7 +292,14 @@ class FileListing {
         kept_.empty() && ((file_.former_id_of_all && now_.holdings.at({name_, *file_.former_id_of_all}).is_removed()) ||
                           (page.was_passed_over && any(now_.entries_of(file_.pages.front()), &Entry::is_removed) &&
                            !continues_earlier_scan(page)));
-    return !removed.empty() || was_replaced_from_elsewhere(entries) || is_all_removed || is_rescan_of_removed(page);
+    if (!removed.empty() || was_replaced_from_elsewhere(entries) || is_all_removed || is_rescan_of_removed(page)) {
+      return true;
+    }
+    // What replaced it may have been its redacted copy, beside which it must not appear.
+    if (!now_.run.replace && any(with_this_name(entries), was_replaced)) {
+      throw Doubt{.kind = Kind::replaced_before};
+    }
+    return false;
   }
 
   // A stale file must not undo that. But what the file itself has shown since, such as damage, gives way again.

@@ -124,6 +124,7 @@ struct Doubt {
   enum class Kind : uint8_t {
     damaged,
     no_copy,
+    replaced_before,
     removed_twin,
     removed_elsewhere,
     like_removed,
