@@ -37,7 +37,6 @@ class Words : public Topic {
   static std::string fact_of(uint32_t number) { return std::string(bytes_of(number)).append(kFactBytes - 4, 'x'); }
   bool is_whole() const { return count_ == known_.size(); }
 
-  bool is_urgent() const override { return true; }
   void merge(std::string_view fact) override {
     if (const auto number = ByteReader(fact).read<uint32_t>(); !known_.at(number)) {
       known_[number] = true;

@@ -1,6 +1,7 @@
 #include "dht/gossip/feed.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 namespace mosaic::dht {
@@ -38,6 +39,13 @@ bool Feed::has_news(FactStore& facts) const {
     }
   }
   return false;
+}
+
+bool Feed::has_filling_news(FactStore& facts) const {
+  return std::ranges::any_of(std::views::iota(size_t{0}, kTopicCount), [&](size_t topic) {
+    const NewsLog& log = facts[topic].log;
+    return log.reaches(told_.at(topic)) && told_.at(topic) < log.end() && log.at(told_.at(topic)).fills;
+  });
 }
 
 void Feed::withhold(wire::News& news) const {

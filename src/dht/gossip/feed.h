@@ -19,6 +19,8 @@ class Feed {
   uint64_t told(size_t topic) const { return told_.at(topic); }
 
   bool has_news(FactStore& facts) const;
+  // Whether the next news of some topic makes a table larger that is being filled.
+  bool has_filling_news(FactStore& facts) const;
   // Adds as much news as one message and the other end's allowance have room for. Returns whether it was the message
   // that had no more. An urgent topic may save up its allowance for `urgent_savings`.
   bool tell(FactStore& facts, Time now, Duration urgent_savings, wire::News& news);

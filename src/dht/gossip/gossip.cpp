@@ -18,6 +18,8 @@ using transport::Contact;
 using transport::Incarnation;
 
 constexpr Duration kCallTimeout = 2s;
+// A dead partner must be replaced in an overload too.
+constexpr Duration kMostExcused = 3 * kCallTimeout;
 constexpr Duration kClientPoll = 1s;
 // Lets the facts of one event leave in one message.
 constexpr Duration kGather = 2ms;
@@ -26,15 +28,16 @@ constexpr Duration kGather = 2ms;
 // four to a peer that is alone. A gateway's links and pulls serve all its mates.
 constexpr uint32_t kSharedAllowance = 12'000;
 constexpr uint32_t kLoneAllowance = 3'000;
-constexpr uint32_t kPullAllowance = 3'000;
 // Urgent topics may save up for this long. A tenth of 60,000 peers that is cut off and returns makes 800 kB of news.
-constexpr Duration kSharedSavings = 3min;
-constexpr Duration kLoneSavings = 6min;
+constexpr Duration kUrgentSavings = 6min;
 constexpr Duration kCongestionThatHalvesNews = 60ms;
 
+// A link has one exchange in a gap, however much news there is. Most links of a large network are between mates.
 constexpr Period kNewsGap{4ms, 20ms, 2s, 48};
-constexpr Duration kGapBetweenMates = 1s;
+constexpr Duration kGapBetweenMates = 2 * kNewsGap.most;
 // A gateway that serves many can afford to be quicker.
+constexpr Duration kQuickestGapOfAGateway = 250ms;
+constexpr Duration kLongestGapOfAGateway = 1s;
 constexpr Duration kGatewaysGapOverMates = 15s;
 // After a full message. It lets 10,000 facts or a megabyte pass in a second.
 constexpr Duration kGapInBulk = 50ms;
@@ -55,6 +58,7 @@ class Gossip::Engine {
 
   FactStore& facts() { return facts_; }
   void limit_allowances(double share) { share_ = share; }
+  void excuse_lateness(Duration excuse) { excuse_ = excuse; }
   bool caught_up() const { return caught_up_; }
   Duration unanswered_for() const { return now() - unanswered_since_.value_or(now()); }
 
@@ -74,8 +78,11 @@ class Gossip::Engine {
  private:
   Time now() const { return runtime_.clock.now(); }
 
-  uint32_t limited(uint32_t allowance) const {
-    return std::max<uint32_t>(1, static_cast<uint32_t>(share_ * allowance));
+  // Beyond a lone peer's, news gets only what searches and writes leave of an idle peer's allowance.
+  uint32_t allowance(uint32_t when_idle) {
+    const double left = std::max<double>(when_idle - load_.bytes_per_second(rpc_, now()), kLoneAllowance);
+    return static_cast<uint32_t>(
+        std::max(1.0, share_ * left / (1 + (1.0 * rpc_.congestion() / kCongestionThatHalvesNews))));
   }
 
   // In a large network it can wait a little for a wake-up that has another cause.
@@ -119,19 +126,24 @@ class Gossip::Engine {
     if (link.told_in_full) {
       return links_->is_large() ? kGapInBulk + rest_in_bulk(rpc_) : usual;
     }
-    // A stale route costs only a redirect. But readers wait for a peer that is gone, and newcomers to meet each other.
+    if (links_->shares_machine() && link.feed.has_filling_news(facts_)) {
+      return std::min(usual, kQuickestGapOfAGateway);
+    }
+    // A stale route costs only a redirect. But readers wait for a peer that is gone.
     const auto peers = static_cast<size_t>(TopicId::peers);
     const bool is_of_peers = link.feed.told(peers) < facts_[peers].log.end();
     const auto mates = static_cast<int64_t>(std::max<size_t>(partners_->mate_count(), 1));
-    const Duration least = kGapBetweenMates / (is_of_peers ? 4 : 2);
+    const Duration least = kQuickestGapOfAGateway * (is_of_peers ? 1 : 2);
     const Duration longest =
-        link.is_mate ? kGapBetweenMates : std::clamp(kGatewaysGapOverMates / mates, least, kGapBetweenMates);
-    const Duration gap = is_of_peers ? std::min(usual, longest) : longest;
+        link.is_mate ? kGapBetweenMates : std::clamp(kGatewaysGapOverMates / mates, least, kLongestGapOfAGateway);
+    const Duration gap = is_of_peers ? std::min(link.is_mate ? 2 * usual : usual, longest) : longest;
     return links_->shares_machine() ? gap : usual;
   }
 
   Time call_due(Link& link) {
-    Time due = link.kept_since ? link.last_called + (client_only_ ? kClientPoll : kKeepAlive) : Time::max();
+    // It outlasts a gap, so steady news keeps the link alive.
+    const Duration quiet = client_only_ ? kClientPoll : links_->is_large() ? kGapBetweenMates * 3 / 2 : kKeepAlive;
+    Time due = link.kept_since ? link.last_kept_up + quiet : Time::max();
     if (link.failures > 0 || link.purpose == Link::Purpose::farewell) {
       due = now();
     } else if (link.feed.has_news(facts_)) {
@@ -153,15 +165,14 @@ class Gossip::Engine {
     if (withhold) {
       link.feed.withhold(news);
     } else {
-      link.told_in_full = link.feed.tell(facts_, now(), links_->shares_machine() ? kSharedSavings : kLoneSavings, news);
-      // Little news climbs the tree, so it need not wait because other news has just come down.
-      if (!news.facts().empty() || news.is_behind() || !links_->is_large() || !links_->is_parent(link)) {
+      link.told_in_full = link.feed.tell(facts_, now(), kUrgentSavings, news);
+      // News along a quiet link need not wait, and little climbs the tree.
+      if (!news.facts().empty() || news.is_behind() || !links_->is_large() || !link.is_mate) {
         link.last_told = now();
       }
     }
     if (links_->is_large()) {
-      const uint32_t allowance = links_->shares_machine() ? kSharedAllowance : kLoneAllowance;
-      news.set_allowance(limited(allowance / (1 + (rpc_.congestion() / kCongestionThatHalvesNews))));
+      news.set_allowance(allowance(links_->shares_machine() ? kSharedAllowance : kLoneAllowance));
     }
     links_->describe_self(news);
     return news;
@@ -183,12 +194,13 @@ class Gossip::Engine {
       news.set_link(wire::News::KEEP);
     }
     news.set_heard_run(static_cast<uint64_t>(link.contact.incarnation));
-    link.last_called = now();
+    link.last_kept_up = now();
     unanswered_since_ = unanswered_since_.value_or(now());
     const bool patient = links_->is_large() && link.is_mate && link.healthy() && !link.told_in_full;
+    const Duration timeout = kCallTimeout + std::min(excuse_, kMostExcused);
     link.call.emplace(
         rpc_.start(link.contact, kNewsMethod, news.SerializeAsString(),
-                   {kCallTimeout, !link.is_long_shot(), patient ? 2 * kLongestPatientWait : 0s, patient},
+                   {timeout, !link.is_long_shot(), patient ? 2 * kLongestPatientWait : 0s, patient},
                    [this, &link](const std::optional<transport::Reply>& reply) { on_reply(link, reply); }));
   }
 
@@ -200,13 +212,16 @@ class Gossip::Engine {
       link.meet(reply->from);
       link.feed.resume(news);
       hear(link, news);
+      if (news.link() == wire::News::KEEP) {
+        links_->follow(link);
+      }
       // An address of our own can turn up among the seeds under another name.
       if (news.link() == wire::News::CLOSED || link.purpose == Link::Purpose::probe ||
           reply->from == rpc_.self().incarnation) {
         links_->all().erase(Address(link.contact.address));
       }
     } else {
-      links_->failed(link);
+      links_->failed(link, excuse_ > kCallTimeout);
     }
     advance();
   }
@@ -237,6 +252,11 @@ class Gossip::Engine {
     const bool is_refused = lasting == nullptr && news.link() != wire::News::VISIT;
     if (is_refused) {
       reply.set_link(wire::News::CLOSED);
+    } else if (links_->is_large() && link.kept_since && link.healthy() && link.purpose == Link::Purpose::news &&
+               !is_new && !unanswered_since_) {
+      // This exchange saves the next call that would only keep the link up.
+      reply.set_link(wire::News::KEEP);
+      link.last_kept_up = now();
     }
     if (news.link() == wire::News::KEEP && (is_refused || (is_new && links_->is_large()))) {
       partners_->refer(news.machine(), peer_packer(reply));
@@ -271,8 +291,8 @@ class Gossip::Engine {
   }
 
   Task<> pull(Contact source, Topics topics) {
-    const uint32_t allowance = links_->shares_machine() && !links_->wants_parent() ? kSharedAllowance : kPullAllowance;
-    const bool complete = co_await reconciler_.pull(source, topics, links_->is_large() ? limited(allowance) : 0);
+    const uint32_t most = links_->shares_machine() && !links_->wants_parent() ? kSharedAllowance : kLoneAllowance;
+    const bool complete = co_await reconciler_.pull(source, topics, links_->is_large() ? allowance(most) : 0);
     caught_up_ = caught_up_ || complete;
     next_pull_ = now() + (kNewsGap.at(links_->network_size()) / 4);
     if (const auto link = links_->all().find(source.address); link != links_->all().end()) {
@@ -286,6 +306,8 @@ class Gossip::Engine {
   transport::Rpc& rpc_;
   const bool client_only_;
   double share_ = 1;
+  LoadMeter load_;
+  Duration excuse_{};
   FactStore facts_;
   Reconciler reconciler_;
   // Both are null until the start.
@@ -320,6 +342,7 @@ void Gossip::announce(TopicId id, Key place, std::string_view fact) {
 
 void Gossip::removed(TopicId id, Key place, std::string_view fact) { engine_->facts().removed(id, place, fact); }
 void Gossip::limit_allowances(double share) { engine_->limit_allowances(share); }
+void Gossip::excuse_lateness(Duration excuse) { engine_->excuse_lateness(excuse); }
 void Gossip::start(Partners& partners) { engine_->start(partners); }
 bool Gossip::caught_up() const { return engine_->caught_up(); }
 Duration Gossip::unanswered_for() const { return engine_->unanswered_for(); }

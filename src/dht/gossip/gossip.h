@@ -55,6 +55,9 @@ class Gossip {
   // would.
   void limit_allowances(double share);
 
+  // The network has queues that explain this much silence.
+  void excuse_lateness(Duration excuse);
+
   // Called once, by the directory.
   void start(Partners& partners);
   // Whether this run has, at least once, got all that another peer knew.

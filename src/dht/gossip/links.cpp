@@ -173,7 +173,7 @@ void Links::keep(std::optional<Contact> contact, Purpose purpose) {
   }
   if (!link.kept_since && (is_new || purpose != Purpose::probe)) {
     link.kept_since = now();
-    link.last_called = Time::min();
+    link.last_kept_up = Time::min();
   }
 }
 
@@ -237,7 +237,9 @@ void Links::heard(Link& link, const wire::News& news) {
   }
 }
 
-void Links::failed(Link& link) {
+void Links::follow(Link& link) const { link.followed_until = now() + kFollowFor; }
+
+void Links::failed(Link& link, bool is_excused) {
   const Contact contact = link.contact;
   if (link.failures++ == 0) {
     link.failing_since = now();
@@ -245,7 +247,7 @@ void Links::failed(Link& link) {
   if (link.is_long_shot()) {
     links_.erase(contact.address);
   } else if (link.failures >= kFailuresToGiveUp) {
-    const bool blame = !client_only_ && is_to_blame(link);
+    const bool blame = !client_only_ && !is_excused && is_to_blame(link);
     last_given_up_ = now();
     links_.erase(contact.address);
     if (blame) {

@@ -63,7 +63,8 @@ struct Link {
   std::optional<transport::Rpc::Call> call;
   Time last_told;
   bool told_in_full = false;
-  Time last_called;
+  // When this end last called, or replied that it keeps the link up.
+  Time last_kept_up;
   bool answered = false;
   int failures = 0;
   Time failing_since;
@@ -90,8 +91,10 @@ class Links {
   // Fills in what the other end should know of this peer.
   void describe_self(wire::News& news) const;
   void heard(Link& link, const wire::News& news);
-  // A call went unanswered. It may end the link.
-  void failed(Link& link);
+  // A call went unanswered. It may end the link, and report the partner unless its silence `is_excused`.
+  void failed(Link& link, bool is_excused);
+  // The other end has said that it keeps the link up.
+  void follow(Link& link) const;
 
   size_t network_size() const;
   bool is_large() const;

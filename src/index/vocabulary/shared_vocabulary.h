@@ -31,8 +31,6 @@ class SharedVocabulary final : private dht::Topic {
  private:
   void merge(std::string_view fact) override;
   void scan(dht::Range places, const Visitor& visit) const override;
-  // A stale word sends readers to the very holders that its split was to relieve.
-  bool is_urgent() const override { return true; }
   void tell_heirs_of(const Plan& retirement) const;
   void leave_centres_to_file();
 
