@@ -1,10 +1,12 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 
 #include "dht/config.h"
 #include "dht/dht.h"
 #include "dht/directory/directory.h"
+#include "dht/liveness/control_account.h"
 #include "dht/liveness/verdict.h"
 #include "dht/network_clock.h"
 
@@ -35,6 +37,7 @@ struct Context {
   Time mustered_until{};
   NetworkClock network_clock{runtime.clock, store};
   Neighbours neighbours{now()};
+  ControlAccount account{};
 
   wire::Strikes own_strikes() const {
     // Its strikes, and those against it, are counted for a while after the wait.
@@ -56,6 +59,10 @@ struct Context {
       store.put_note(kTeamsNote, "yes");
     }
     return had_teams && directory.peer_count() >= kLeastPeersForTeams * 2 / 3;
+  }
+  // From 0 in a small network to 1 among teams: how dear news is, each further neighbour, and each control call.
+  double scale() const {
+    return std::min(1.0, std::pow(static_cast<double>(directory.peer_count()) / kLeastPeersForTeams, 4));
   }
   // Also without a floor, while three machines of any kind are up.
   bool needs_two_machines(const Config& config) const {

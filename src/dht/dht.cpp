@@ -187,7 +187,8 @@ struct Dht::Parts {
       context.directory.declare_part_time(context.self.is_part_time);
       replicas.tick();
       loads.tick();
-      context.neighbours.tick(context.now(), context.rpc.is_congested());
+      context.neighbours.tick(context.now(), context.rpc.is_congested(), context.scale());
+      gossip.excuse_lateness(context.neighbours.excuse());
       self_check.tick();
       makeup_finder.tick();
       recovery.tick();

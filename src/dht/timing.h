@@ -38,6 +38,8 @@ static_assert(kHeartbeatInterval + kAskWitnessesAfter < kListenFor && kListenFor
 inline constexpr Duration kStrikeAfter = kHeartbeatInterval / 2;
 // Also how long a reply is waited for. One that late renews no lease, but it tells a slow neighbour from a dead one.
 inline constexpr Duration kStrikeLife = 8 * kHeartbeatInterval;
+// A neighbour that owes a reply is called at least this often, whatever the account says.
+inline constexpr Duration kLongestCallGap = kStrikeLife / 2;
 // For the strikes that another holder has told.
 inline constexpr Duration kOpinionLife = kHeartbeatInterval * 5 / 2;
 inline constexpr Duration kLineProbeInterval = kStrikeLife / 2;

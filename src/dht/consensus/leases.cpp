@@ -1,12 +1,16 @@
 #include "dht/consensus/leases.h"
 
 #include <algorithm>
+#include <ranges>
+#include <set>
 
 #include "dht/common_wire.h"
 #include "dht/consensus/lone_copies.h"
 
 namespace mosaic::dht {
 namespace {
+
+using Need = ControlAccount::Need;
 
 constexpr Duration kFirstRetry = 20ms;
 // A claim takes up to 22 bytes.
@@ -34,25 +38,33 @@ void Leases::beat() {
   hear(context_.self.contact(), context_.own_strikes(), loads_.own());
 
   Round round;
+  Round extras;
   caller_.reset();
   transport::Machines machines;
+  std::set<PeerId> holders;
   for (auto& [first, replica] : replicas_.all()) {
-    add_routine_claims(round, replica);
+    add_routine_claims(round, extras, replica);
     for (const Member& member : replica.config().members) {
       machines.emplace(member.peer.address, member.peer.machine);
+      if (replica.holds() && member.holds()) {
+        holders.insert(member.peer.id);
+      }
     }
   }
+  // A peer that is in no team has more neighbours to be late.
+  context_.account.tick(context_.scale() * kHolders / static_cast<double>(std::max(holders.size(), kHolders)),
+                        neighbours_.has_queues());
   context_.rpc.set_peer_count(context_.directory.peer_count());
   context_.rpc.set_machines(std::move(machines));
   std::ignore = take_new_suspects();
-  send(std::move(round));
+  send(std::move(round), std::move(extras), Need::evidence);
   if (!caller_ && next_retry_ < now) {
     next_retry_ = now + neighbours_.stretch(kAskWitnessesAfter);
   }
   watch_leases();
 }
 
-void Leases::add_routine_claims(Round& round, Replica& replica) {
+void Leases::add_routine_claims(Round& round, Round& extras, Replica& replica) {
   const Config& config = replica.config();
   const Time now = context_.now();
   if (replica.holds() && !replica.outdated()) {
@@ -60,8 +72,9 @@ void Leases::add_routine_claims(Round& round, Replica& replica) {
     for (size_t i = 0; i < config.members.size(); ++i) {
       const Member& member = config.members[i];
       const Duration unanswered = unanswered_for(member);
-      const bool makes_majority =
-          member.votes && !member.suspended && unanswered < kMissedBeat && ++promising <= config.majority();
+      const bool makes_majority = member.votes && !member.suspended &&
+                                  neighbours_.lateness(member.peer.incarnation, now) < kMissedBeat &&
+                                  ++promising <= config.majority();
       const auto needs_check = [&] {
         return member.suspended || unanswered > 0s ||
                std::min(neighbours_.unheard_for(member, now), now - replica.known_since(i)) > kWitnessCheckInterval;
@@ -69,14 +82,15 @@ void Leases::add_routine_claims(Round& round, Replica& replica) {
       if (can_listen_to(replica, i)) {
         caller_ = std::min(caller_.value_or(member.peer.incarnation), member.peer.incarnation);
       } else if (makes_majority || (member.holds() ? member.votes : replica.leads() && needs_check())) {
-        claim(round, replica, member.peer.contact());
+        const bool is_routine = makes_majority || now >= neighbours_[member].called_at + kLongestCallGap;
+        claim(is_routine ? round : extras, replica, member.peer.contact());
       }
       if (!replica.leads() && &member == config.first_holder() && unanswered < kLease) {
         probe_first_holder(member.peer);
       }
     }
     if (is_in_dispute(config, neighbours_, context_.self.incarnation, now)) {
-      time_all_voters(round, replica);
+      time_all_voters(extras, replica);
     }
     if (now - replica.last_contact() < kOrphanedAfter) {
       return;
@@ -101,9 +115,12 @@ void Leases::add_routine_claims(Round& round, Replica& replica) {
 // that a writer has asked about it.
 void Leases::probe_first_holder(const PeerInfo& first) {
   const auto accuses = [&](const auto& entry) {
-    return count_of(entry.second.said, first.incarnation).incarnation() != 0;
+    const wire::Strikes::Count& count = count_of(entry.second.said, first.incarnation);
+    return count.line() + count.batches() > 0;
   };
-  if (!neighbours_.is_idle(context_.now()) || std::ranges::any_of(neighbours_.all(), accuses)) {
+  const bool may_hold_up_writes = context_.has_teams() ? context_.now() < neighbours_[first.incarnation].suspect_until
+                                                       : !neighbours_.is_idle(context_.now());
+  if (may_hold_up_writes || std::ranges::any_of(neighbours_.all(), accuses)) {
     probes_.probe_if_due(first);
   }
 }
@@ -189,14 +206,16 @@ void Leases::renew_short_leases() {
   Round round;
   for (auto& [first, replica] : replicas_.all()) {
     const bool is_short = short_from(replica) <= last_retry_;
-    for (const Member& member : replica.config().members) {
+    for (size_t place = 0; is_short && place < replica.config().members.size(); ++place) {
+      const Member& member = replica.config().members[place];
+      const bool has_just_promised = replica.granted_at(place) > last_retry_ - kAskWitnessesAfter;
       // Asking a slow voter again would only make it slower.
-      if (is_short && member.votes && last_retry_ >= neighbours_[member].awaited_until) {
+      if (member.votes && !has_just_promised && last_retry_ >= neighbours_[member].awaited_until) {
         claim(round, replica, member.peer.contact());
       }
     }
   }
-  send(std::move(round));
+  send({}, std::move(round), Need::lease);
   watch_leases();
 }
 
@@ -244,10 +263,22 @@ void Leases::follow_up() {
       }
     }
   }
-  send(std::move(round));
+  send({}, std::move(round), Need::evidence);
 }
 
-void Leases::send(Round round) {
+void Leases::send(Round round, Round extras, Need need) {
+  std::multimap<Duration, Round::iterator> by_lateness;
+  for (auto extra = extras.begin(); extra != extras.end(); ++extra) {
+    by_lateness.emplace(neighbours_.lateness(extra->second.to.incarnation, context_.now()), extra);
+  }
+  for (const Round::iterator extra : by_lateness | std::views::values) {
+    auto& [contact, message] = *extra;
+    if (const auto routine = round.find(contact); routine != round.end()) {
+      routine->second.heartbeat.MergeFrom(message.heartbeat);
+    } else if (context_.account.spend(need)) {
+      round.emplace(contact, std::move(message));
+    }
+  }
   for (auto& [contact, message] : round) {
     tasks_.spawn(exchange(std::move(message)));
   }
@@ -258,7 +289,9 @@ Task<> Leases::exchange(Message message) {
   const Time asked_at = context_.now();
   Neighbour& neighbour = neighbours_.edit(to.incarnation, asked_at);
   neighbour.unanswered_since = neighbour.unanswered_since.value_or(asked_at);
-  heartbeat.set_deaf(neighbours_.unanswered_for(to.incarnation, asked_at) > kLease);
+  neighbour.called_at = asked_at;
+  heartbeat.set_deaf(neighbours_.unanswered_for(to.incarnation, asked_at) >
+                     kLease + neighbours_.excuse(neighbour.stall));
   neighbour.awaited_until = asked_at + neighbours_.stretch(heartbeat.deaf() ? kHeartbeatInterval : kAskWitnessesAfter);
   heartbeat.set_round_trip(std::max(neighbour.round_trip, 0us) / 1us);
   *heartbeat.mutable_strikes() = context_.own_strikes();

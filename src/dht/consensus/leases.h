@@ -15,6 +15,8 @@ namespace mosaic::dht {
 //
 // While all are on time, only the one of two holders with the lower incarnation calls. The other listens: its reply
 // asks for promises too, and the next heartbeat brings them.
+//
+// A beat calls as many voters as make a majority, passing over those that are late. Other calls are paid for.
 class Leases {
  public:
   // Heartbeats carry loads both ways, since neighbours are a free sample of the network.
@@ -47,7 +49,7 @@ class Leases {
   Duration unanswered_for(const Member& member) const {
     return neighbours_.unanswered_for(member.peer.incarnation, context_.now());
   }
-  void add_routine_claims(Round& round, Replica& replica);
+  void add_routine_claims(Round& round, Round& extras, Replica& replica);
   void probe_first_holder(const PeerInfo& first);
   void time_all_voters(Round& round, Replica& replica);
   // Whether the member's next heartbeat can be relied on to renew its promise in time.
@@ -60,7 +62,8 @@ class Leases {
   // Those that have become suspects since the last call, and for each whether this peer has new evidence to tell.
   std::map<Incarnation, bool> take_new_suspects();
   void follow_up();
-  void send(Round round);
+  // Sends the round, and as many of the extras as the account pays for, to the quickest first.
+  void send(Round round, Round extras, ControlAccount::Need need);
   Task<> exchange(Message message);
   void hear(transport::Contact from, const wire::Strikes& strikes, const wire::Load& load);
   wire::HeartbeatReply answer(transport::Contact from, const wire::Heartbeat& heartbeat);

@@ -44,7 +44,10 @@ void Resignations::send_requests() {
     }
   }
   for (auto& [run, message] : messages) {
-    tasks_.spawn(exchange(message.first, std::move(message.second)));
+    // Without it, the lease runs out.
+    if (context_.account.spend(ControlAccount::Need::evidence)) {
+      tasks_.spawn(exchange(message.first, std::move(message.second)));
+    }
   }
   if (!requests_.empty()) {
     timer_.set(context_.now() + kRepeatAfter, [this] { send_requests(); });

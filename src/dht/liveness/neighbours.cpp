@@ -1,6 +1,7 @@
 #include "dht/liveness/neighbours.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "dht/wire_time.h"
@@ -12,6 +13,9 @@ namespace {
 constexpr int kMaxCountsTold = 2048;
 // What a stall loses with each round of heartbeats.
 constexpr int kStallFadesBy = 32;
+// The excuse must outrun the silence of a member whose queue began to grow before this peer felt anything.
+constexpr Duration kExcuseForEachCongestedBeat = kLease;
+constexpr int kExcuseForStall = 10;
 
 }  // namespace
 
@@ -38,7 +42,14 @@ Spell Neighbours::spell_between(const Member& one, const Member& other) const {
   return found == spells_.end() ? Spell{} : found->second;
 }
 
-void Neighbours::tick(Time now, bool is_congested) {
+void Neighbours::tick(Time now, bool is_congested, double scale) {
+  const auto is_behind_queue = [&](const Neighbour& known) { return known.recent_round_trip(now) > kMissedBeat; };
+  const auto says_so = [&](const Neighbour& known) { return known.said.busy() && known.said_at > now - kStrikeLife; };
+  const auto are_two = [this](auto test) { return std::ranges::count_if(all_ | std::views::values, test) > 1; };
+  const Duration growth = is_congested || are_two(is_behind_queue) ? kExcuseForEachCongestedBeat : -kHeartbeatInterval;
+  // Hearsay lingers, so it does not add up.
+  overload_ = std::clamp(overload_ + growth, are_two(says_so) ? kExcuseForEachCongestedBeat : 0us, kGraceInOutage);
+  scale_ = scale;
   awake_since_ = has_stalled(now) ? now : awake_since_;
   last_beat_ = now;
   busy_until_ = is_congested ? now + kStrikeLife : busy_until_;
@@ -51,6 +62,10 @@ void Neighbours::tick(Time now, bool is_congested) {
     std::erase_if(known.batches, is_forgiven);
     known.stall = known.stall > kStrikeAfter ? known.stall - (known.stall / kStallFadesBy) : 0s;
   }
+}
+
+Duration Neighbours::excuse(Duration stall) const {
+  return scaled(std::clamp(kExcuseForStall * stall, overload_, kGraceInOutage));
 }
 
 void Neighbours::strike(Incarnation run, std::vector<Time> Neighbour::* kind, Time now) {
@@ -107,6 +122,10 @@ Duration Neighbours::unheard_for(const Member& member, Time now) const {
 
 Duration Neighbours::unanswered_for(Incarnation run, Time now) const {
   return now - std::max(awake_since_, (*this)[run].unanswered_since.value_or(now));
+}
+
+Duration Neighbours::lateness(Incarnation run, Time now) const {
+  return std::max(unanswered_for(run, now), (*this)[run].recent_round_trip(now) - stretch(0s));
 }
 
 }  // namespace mosaic::dht

@@ -17,6 +17,7 @@ struct Neighbour {
   // Silence.
   Time heard{};
   std::optional<Time> unanswered_since;
+  Time called_at{};
   Time awaited_until{};
   // When other holders were last asked to try it, and when it last answered one.
   Time sought_at = Time::min();
@@ -57,6 +58,8 @@ struct Neighbour {
   // When it had last been on time for kStrikeLife.
   Time kept_up_at{};
 
+  // That time on the way, unless it is long ago.
+  Duration recent_round_trip(Time now) const { return replied_at > now - kStrikeLife ? round_trip : 0s; }
   // For how long it has answered trials with no strike or queue. Nothing if it has lately answered none.
   std::optional<Duration> on_time_for(Time now) const {
     return now < trial_answered_at + kStrikeLife ? std::optional(now - on_time_since) : std::nullopt;
@@ -96,8 +99,8 @@ class Neighbours {
   // The latest, or an empty one.
   Spell spell_between(const Member& one, const Member& other) const;
 
-  // Call it before each round of heartbeats.
-  void tick(Time now, bool is_congested);
+  // Call it before each round of heartbeats. See Context::scale.
+  void tick(Time now, bool is_congested, double scale = 0);
   void strike(Incarnation run, std::vector<Time> Neighbour::* kind, Time now);
   void hear(Incarnation speaker, const wire::Strikes& strikes, Time now);
   void note_round_trip(Duration took) { quickest_ = std::min(quickest_.value_or(took), took); }
@@ -112,12 +115,21 @@ class Neighbours {
   // Time that this peer spent stalled counts in neither of these two.
   Duration unheard_for(const Member& member, Time now) const;
   Duration unanswered_for(Incarnation run, Time now) const;
+  // The longer of that and its last round trip, beyond the usual. Behind a deep queue, replies keep coming but are
+  // useless.
+  Duration lateness(Incarnation run, Time now) const;
   Time last_beat() const { return last_beat_; }
   bool is_idle(Time now) const { return now >= idle_from_; }
   // Whether this peer has lately been congested.
   bool is_busy(Time now) const { return now < busy_until_; }
   // A wait that suits a quick network, with room for what even the quickest neighbour now takes.
   Duration stretch(Duration usual) const { return usual + (2 * round_trip_); }
+  // Next to nothing in a small network.
+  Duration scaled(Duration wait) const { return std::chrono::duration_cast<Duration>(scale_ * wait); }
+  // A queue is no death. This is how much silence a recent overload explains, or a neighbour's recent `stall`.
+  Duration excuse(Duration stall = {}) const;
+  // Whether there is an overload, or one has just ended. Whatever can wait, should.
+  bool has_queues() const { return excuse() > kStrikeAfter; }
 
  private:
   bool has_stalled(Time now) const { return now - last_beat_ > 2 * kHeartbeatInterval; }
@@ -129,6 +141,9 @@ class Neighbours {
   // The quickest of the last round of heartbeats, and of this one so far.
   Duration round_trip_{};
   std::optional<Duration> quickest_;
+  // It grows while there are queues, and then fades.
+  Duration overload_{};
+  double scale_ = 0;
   Time last_beat_;
   Time awake_since_;
   Time busy_until_{};

@@ -9,6 +9,8 @@
 namespace mosaic::dht {
 namespace {
 
+using Need = ControlAccount::Need;
+
 // With each trial, so that a path which has become longer is no queue for good.
 constexpr Duration kLeastRoundTripGrows = 2ms;
 // What fills a probe.
@@ -28,7 +30,7 @@ Task<std::optional<transport::Reply>> Probes::timed_call(transport::Contact to, 
   const Time asked_at = context_.now();
   const auto strike = [&] { neighbours_.strike(to.incarnation, &Neighbour::line, context_.now()); };
   Timer overdue(context_.clock());
-  overdue.set(asked_at + neighbours_.stretch(kStrikeAfter), strike);
+  overdue.set(asked_at + neighbours_.stretch(kStrikeAfter) + neighbours_.excuse(), strike);
   std::optional<transport::Reply> reply =
       co_await context_.rpc.call(to, method, std::move(body), {.timeout = kStrikeLife, .resend = false});
   const Time now = context_.now();
@@ -53,7 +55,8 @@ Task<std::optional<transport::Reply>> Probes::timed_call(transport::Contact to, 
 }
 
 void Probes::probe_if_due(const PeerInfo& peer) {
-  if (context_.now() >= neighbours_[peer.incarnation].next_probe && !neighbours_.is_busy(context_.now())) {
+  if (context_.now() >= neighbours_[peer.incarnation].next_probe && !neighbours_.is_busy(context_.now()) &&
+      context_.account.spend(Need::evidence)) {
     tasks_.spawn(send_probe(peer.contact()));
   }
 }
@@ -61,7 +64,7 @@ void Probes::probe_if_due(const PeerInfo& peer) {
 void Probes::probe_unless_under_way(const PeerInfo& peer) {
   const Neighbour& other = neighbours_[peer.incarnation];
   const bool has_last_passed = other.next_probe == other.probe_passed_at + kLineProbeInterval;
-  if (has_last_passed || context_.now() >= other.next_probe) {
+  if ((has_last_passed || context_.now() >= other.next_probe) && context_.account.spend(Need::evidence)) {
     tasks_.spawn(send_probe(peer.contact()));
   }
 }
@@ -79,7 +82,7 @@ Task<> Probes::send_probe(transport::Contact to) {
 }
 
 void Probes::probe_with_sync(const PeerInfo& peer) {
-  if (context_.now() >= neighbours_[peer.incarnation].next_sync_probe) {
+  if (context_.now() >= neighbours_[peer.incarnation].next_sync_probe && context_.account.spend(Need::evidence)) {
     tasks_.spawn(send_sync_probe(peer.contact()));
   }
 }
@@ -129,7 +132,8 @@ Task<> Probes::send_trial(transport::Contact suspended, std::string trial) {
 void Probes::seek(const PeerInfo& silent, const Config& config) {
   std::vector<PeerInfo> holders = config.peers(Role::serving);
   std::erase(holders, context_.self);
-  if (holders.empty() || context_.now() < neighbours_[silent.incarnation].sought_at + kMissedBeat) {
+  if (holders.empty() || context_.now() < neighbours_[silent.incarnation].sought_at + kMissedBeat ||
+      !context_.account.spend(Need::evidence, 2 * (kHolders - 1))) {
     return;
   }
   neighbours_.edit(silent.incarnation, context_.now()).sought_at = context_.now();
@@ -191,7 +195,7 @@ void Race::finish(const PeerInfo& holder, size_t bytes, bool synced) {
     pacer_ = holder;
   }
   if (!overdue_.pending()) {
-    const Duration wait = kStrikeAfter + (context_.now() - began_);
+    const Duration wait = kStrikeAfter + (context_.now() - began_) + context_.neighbours.excuse();
     late_from_ = context_.now() + wait;
     strike_the_rest_after(wait, true);
   }

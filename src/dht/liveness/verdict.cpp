@@ -251,6 +251,18 @@ class Panel {
   Duration common_stall_{};
 };
 
+// A beat shows whether its queue is deep or others have one too. An overload is felt some seconds later.
+Duration reprieve_of(const Member& late, const Config& config, const Evidence& evidence) {
+  const Neighbours& neighbours = evidence.neighbours;
+  const auto has_queue_too = [&](const Member& other) {
+    return other.peer.machine != late.peer.machine &&
+           neighbours[other].recent_round_trip(evidence.now) > neighbours.stretch(kStrikeAfter);
+  };
+  const bool may_be_overload = neighbours.lateness(late.peer.incarnation, evidence.now) > kMissedBeat ||
+                               std::ranges::any_of(config.members, has_queue_too);
+  return neighbours.scaled(may_be_overload ? kStrikeLife : kHeartbeatInterval);
+}
+
 }  // namespace
 
 std::vector<size_t> RangeVerdict::slow_holders() const {
@@ -274,17 +286,22 @@ RangeVerdict judge(const Config& config, std::span<const Time> known_since, cons
     const bool is_self = member.peer.incarnation == evidence.self.incarnation;
     const Duration unheard = is_self ? 0s : std::min(neighbours.unheard_for(member, now), now - known_since[place]);
     const Duration unanswered = neighbours.unanswered_for(member.peer.incarnation, now);
+    const Duration unreached = now - std::max({now - unanswered, known.trial_answered_at, known.reached_by_others_at});
+    const Duration excuse = neighbours.excuse(known.stall);
     verdict.members.push_back({
         .is_late = is_late,
-        .is_slow = is_late && !neighbours.is_idle(now),
-        .unheard = unheard,
+        .is_slow = is_late && !neighbours.is_idle(now) && !neighbours.has_queues(),
+        .unheard = std::max(unheard - excuse, 0us),
         .unanswered = unanswered,
-        .unreached = now - std::max({now - unanswered, known.trial_answered_at, known.reached_by_others_at}),
+        .unreached = std::max(unreached - excuse, 0us),
         .on_time = known.on_time_for(now),
         .kept_up_at = known.kept_up_at,
     });
+    if (is_late) {
+      verdict.reprieve = std::max(verdict.reprieve, reprieve_of(member, config, evidence));
+    }
     if (member.holds()) {
-      verdict.holders_unheard = std::min(verdict.holders_unheard, unheard);
+      verdict.holders_unheard = std::min(verdict.holders_unheard, verdict.members.back().unheard);
     }
   }
   return verdict;

@@ -22,13 +22,13 @@ struct Evidence {
 struct Standing {
   // A holder that answers, but much later than the others do.
   bool is_late = false;
-  // And there are writes for it to hold up.
+  // And there are writes for it to hold up, and no overload explains it.
   bool is_slow = false;
-  // Since it was last known to be there.
+  // Since it was last known to be there, less its Neighbours::excuse.
   Duration unheard{};
   // How long heartbeats to it have gone unanswered. Only the first holder sends them to every witness.
   Duration unanswered{};
-  // The part of that in which it has answered no trial and no other holder either.
+  // The part of that in which it has answered no trial and no other holder either, less the same.
   Duration unreached{};
   // See Neighbour.
   std::optional<Duration> on_time = std::nullopt;
@@ -43,6 +43,8 @@ struct RangeVerdict {
   Duration doubt{};
   // This peer has lately been congested, or all lines or disks stall. Whatever can wait, should.
   bool all_are_late = false;
+  // How long a slow holder is borne, since its queue may be the first of an overload.
+  Duration reprieve{};
   // Since any holder was heard.
   Duration holders_unheard = Duration::max();
   // What to add to a wait that suits a quick network.

@@ -45,7 +45,7 @@ constexpr Duration kReadPatience = 10s;
 constexpr Duration kStrayPatience = 35s;
 // A scattered team sends about 50 datagrams a second more. Dissolving it takes as many for this much of a peer's data.
 constexpr double kBytesWorthASecond = 15'000;
-// Each fruitless look, up to this many, lengthens the rest before the next.
+// A look asks over 70 peers. Each fruitless one, up to this many, lengthens the rest before the next.
 constexpr int kMostRestsInOne = 4;
 // One hot key cannot be divided, so splitting for load has to stop somewhere.
 constexpr int kExtraDepth = 3;
@@ -97,15 +97,11 @@ std::vector<const Replica*> Balancer::led() const {
   return found;
 }
 
-double Balancer::scale() const {
-  return std::min(1.0, std::pow(static_cast<double>(context_.directory.peer_count()) / kLeastPeersForTeams, 4));
-}
-
 size_t Balancer::fitting_extra_holders(const Replica& replica) const {
   const Share share = loads_.share(replica);
   const size_t extra = replica.config().extra_holders;
   // A range that is hot because it is huge would cost more to copy than its words cost to split.
-  const bool is_hot = share.reads > std::lerp(kHotRangeAmongFew, kHotRangeAmongMany, scale()) &&
+  const bool is_hot = share.reads > std::lerp(kHotRangeAmongFew, kHotRangeAmongMany, context_.scale()) &&
                       share.data < std::max(1.0, share.reads / 2) &&
                       loads_.share_of_holders(replica.config()).reads > kBusy.reads;
   if (!is_hot && share.reads >= kCooledRange) {
@@ -129,7 +125,8 @@ void Balancer::watch() {
   const bool balances = context_.options.balance;
   // In an outage the absent seem idle and their teams busy, and moves would have to be undone when they return.
   const bool moves = balances && !context_.directory.peers().has_mass_outage();
-  const bool has_newcomer = loads_.hears_of_peer_below(std::lerp(kNewcomerAmongFew, kNewcomerAmongMany, scale()));
+  const bool has_newcomer =
+      loads_.hears_of_peer_below(std::lerp(kNewcomerAmongFew, kNewcomerAmongMany, context_.scale()));
   Share most;
   double loosest = 1;
   bool has_misfit = false;
@@ -153,13 +150,13 @@ void Balancer::watch() {
   peak_reads_ = most.reads > kBusy.reads && !reads_fall ? std::max(peak_reads_, own.reads_per_second()) : 0;
 
   const auto note = [this](Trouble& trouble, bool goes_on, Duration patience) {
-    const Time due = context_.now() + std::chrono::duration_cast<Duration>(patience * (1 + scale()));
+    const Time due = context_.now() + std::chrono::duration_cast<Duration>(patience * (1 + context_.scale()));
     trouble = !goes_on ? Trouble{} : trouble.look_at == Time::max() ? Trouble{due} : trouble;
   };
   const double busy_data = has_newcomer ? 1 : kBusy.data;
   note(data_, moves ? most.data > busy_data && !data_shifts : has_full_holder, kDataPatience);
   note(reads_, ((moves && most.reads > kBusy.reads) || (balances && has_misfit)) && !reads_fall, kReadPatience);
-  note(strays_, moves && scale() * (1 - loosest) > kLoosestTie, kStrayPatience);
+  note(strays_, moves && context_.scale() * (1 - loosest) > kLoosestTie, kStrayPatience);
 }
 
 void Balancer::tick() {
@@ -177,7 +174,10 @@ void Balancer::tick() {
   });
   if (!moving && !looking_ && !context_.leaving) {
     watch();
-    if (is_due()) {
+    // A move adds to an overload, unless this peer's reads are its cause.
+    if (context_.neighbours.has_queues()
+            ? context_.now() >= reads_.look_at && context_.account.spend(ControlAccount::Need::epoch, kNeighbourhood)
+            : is_due()) {
       tasks_.spawn(look());
     }
   }
@@ -193,7 +193,7 @@ Task<> Balancer::look() {
   for (Trouble* trouble : {&data_, &reads_, &strays_}) {
     if (trouble->look_at <= began) {
       trouble->fruitless_looks = acted ? 0 : std::min(trouble->fruitless_looks + 1, kMostRestsInOne);
-      const auto rest = (1s + (scale() * 9s)) * trouble->fruitless_looks;
+      const auto rest = (1s + (context_.scale() * 9s)) * std::pow(trouble->fruitless_looks, 1 + context_.scale());
       trouble->look_at = began + context_.runtime.random.jitter(std::chrono::duration_cast<Duration>(rest));
     }
   }
@@ -297,7 +297,7 @@ double Balancer::worth(const Replica& replica, const std::vector<PeerInfo>& team
                                         }));
   const double closer = (cohesion(team) - cohesion(holders)) * std::max(1.0, strain({least}));
   const bool may_regroup = context_.now() >= strays_.look_at && !awaits_sleeper(replica.config());
-  gain += closer < 0 || may_regroup ? kWorthOfTeam * scale() * closer : 0;
+  gain += closer < 0 || may_regroup ? kWorthOfTeam * context_.scale() * closer : 0;
   return copies == 0 ? 0 : (gain / copies) - kCostOfEmptyCopy - (kCostOfCopiedShare * range.data);
 }
 

@@ -24,8 +24,6 @@ class Balancer {
 
   // Those with no holder coming or going.
   std::vector<const Replica*> led() const;
-  // From 0 in a small network to 1 in a large one: how dear news is, and each further neighbour.
-  double scale() const;
   size_t fitting_extra_holders(const Replica& replica) const;
   // Whether the team stays as it is for a holder that is away. A part-time one will probably be back. Any other is
   // waited for until that has cost as much as dissolving the team would.

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "dht/common_wire.h"
 
@@ -18,6 +19,7 @@ constexpr Duration kLongestRest = 5s;
 constexpr int kMostPatience = 4;
 constexpr Duration kSurveyGrace = 500ms;
 constexpr Duration kVoteTimeout = 3s;
+constexpr Duration kPrematureFor = kLease + kHeartbeatInterval;
 constexpr Duration kReadmittedWithin = 2 * kLease;
 constexpr double kLoadOfUnreliable = 100;
 // A small network survives only as many deaths as its ranges have voters to spare, so each known peer is asked again.
@@ -80,10 +82,12 @@ void Reconfigurer::review() {
     return !entry.second.under_way && replicas_.at(entry.first.first, entry.first.second) == nullptr;
   });
   const size_t peers = context_.directory.peer_count();
-  const bool peers_joined = peers > std::exchange(peers_at_last_review_, peers);
+  // In a large network somebody is always joining, or denying its death.
+  const bool peers_joined = peers > std::exchange(peers_at_last_review_, peers) && !context_.has_teams();
 
   Time next_review = Time::max();
-  std::vector<Config> to_attend;
+  // Those that have waited longest are paid for first.
+  std::multimap<Time, Situation> due;
   std::vector<Config> to_look_for;
   for (const auto& [first, replica] : replicas_.all()) {
     if (replica.outdated() || !(replica.config().seat_of(context_.self) || replica.must_end_epoch(context_.leaving))) {
@@ -97,8 +101,15 @@ void Reconfigurer::review() {
     seek_silent_witnesses(seen);
     report_silent_suspended(seen);
     if (now >= efforts.next_look_for_holders && may_be_stranded(seen)) {
-      efforts.next_look_for_holders = now + kOrphanedAfter;
-      to_look_for.push_back(replica.config());
+      const auto is_alike = [&](const Config& other) {
+        return std::ranges::is_permutation(other.members, replica.config().members, {}, &Member::peer, &Member::peer);
+      };
+      if (std::ranges::any_of(to_look_for, is_alike)) {
+        efforts.next_look_for_holders = now + kOrphanedAfter;
+      } else if (context_.account.spend(ControlAccount::Need::epoch, kVoters)) {
+        efforts.next_look_for_holders = now + kOrphanedAfter;
+        to_look_for.push_back(replica.config());
+      }
     }
     if (efforts.under_way) {
       continue;
@@ -107,7 +118,7 @@ void Reconfigurer::review() {
         seen.finds_another_slow() ? std::optional(efforts.slow_holder_since.value_or(now)) : std::nullopt;
     const Time when = std::max({seen.due(efforts), efforts.rest_until, replica.contested_until()});
     if (when <= now) {
-      to_attend.push_back(replica.config());
+      due.emplace(efforts.rest_until, seen);
     } else {
       next_review = std::min(next_review, when);
     }
@@ -116,12 +127,25 @@ void Reconfigurer::review() {
   if (next_review < now + kHeartbeatInterval) {
     review_soon(next_review - now);
   }
+  std::vector<Config> to_attend;
+  for (const Situation& seen : due | std::views::values) {
+    if (affords_try(seen, efforts_[{seen.config().range, seen.config().epoch}])) {
+      to_attend.push_back(seen.config());
+    }
+  }
   for (Config& config : to_attend) {
     tasks_.spawn(attend(std::move(config), {}));
   }
   for (Config& config : to_look_for) {
     tasks_.spawn(look_for_holders(std::move(config)));
   }
+}
+
+// The first try is free. So are improvements outside an overload, since they have pauses of their own.
+bool Reconfigurer::affords_try(const Situation& seen, const Efforts& efforts) {
+  const bool is_improvement = seen.due({efforts.rest_until, Time::max(), efforts.slow_holder_since}) > seen.now;
+  const bool is_free = is_improvement ? !context_.neighbours.has_queues() : !efforts.has_failed;
+  return is_free || context_.account.spend(ControlAccount::Need::epoch, kVoters);
 }
 
 // One that is listed as gone would have denied it, if any path to it worked.
@@ -143,8 +167,8 @@ bool Reconfigurer::may_be_stranded(const Situation& seen) const {
     return seen.verdict.misses_holders();
   }
   // In a smaller network gossip soon finds the dead.
-  return context_.has_teams() &&
-         (replica.place() ? !seen.reaches_quorum(kLease) : context_.now() > context_.started_at + kReadmittedWithin);
+  return context_.has_teams() && (replica.place() ? !seen.reaches_quorum(kLease + context_.neighbours.excuse())
+                                                  : context_.now() > context_.started_at + kReadmittedWithin);
 }
 
 // In a smaller network gossip soon finds the dead.
@@ -213,6 +237,10 @@ Task<> Reconfigurer::attend(Config config, Wish wish) {
   if (replica != nullptr && (value || replica->accepted()) && context_.now() >= replica->contested_until()) {
     if (const auto decided = co_await proposer_.propose(config, value, efforts.surveyed, patience * kVoteTimeout)) {
       report(config, *decided, dead);
+      // The other ranges have probably been failing for the same reason.
+      for (Efforts& other : efforts_ | std::views::values) {
+        other.has_failed = false;
+      }
     }
   } else if (!value) {
     const PeerTable& peers = context_.directory.peers();
@@ -223,6 +251,8 @@ Task<> Reconfigurer::attend(Config config, Wish wish) {
                                                  could_gain_voter ? kMissingVoterPause : kLongestRoutinePause);
     efforts.next_routine = context_.now() + efforts.routine_pause;
   }
+  // A premature plan waits for a lease's length at most.
+  efforts.has_failed = context_.now() >= efforts.premature_since.value_or(Time::min()) + kPrematureFor;
   const bool is_stuck = !value && !efforts.premature_since;
   const Duration shortest_rest = is_stuck ? kRestWhenStuck : context_.neighbours.stretch(kRest);
   const Duration rest = std::min(
@@ -246,7 +276,7 @@ Task<std::optional<wire::Successors>> Reconfigurer::plan(Config config, Wish wis
   if (plan.is_premature()) {
     std::optional<Time>& since = efforts_[{config.range, config.epoch}].premature_since;
     since = since.value_or(context_.now());
-    if (context_.now() - *since < kLease + kHeartbeatInterval) {
+    if (context_.now() - *since < kPrematureFor) {
       co_return std::nullopt;
     }
   }

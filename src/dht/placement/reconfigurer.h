@@ -33,6 +33,8 @@ class Reconfigurer {
   // For one range in one epoch.
   struct Efforts : Situation::Tries {
     bool under_way = false;
+    // A try has come to nothing, so the next is paid for.
+    bool has_failed = false;
     Time trying_since{};
     Duration routine_pause{};
     Time next_look_for_holders{};
@@ -44,6 +46,8 @@ class Reconfigurer {
 
   Situation situation(const Replica& replica, const Evidence& evidence) const;
   void review();
+  // Whether the account lets the range be tried now.
+  bool affords_try(const Situation& seen, const Efforts& efforts);
   void seek_silent_witnesses(const Situation& seen);
   // A dead holder is often suspended as slow first. Routes go on naming it, and a mass outage is told by such reports.
   void report_silent_suspended(const Situation& seen);

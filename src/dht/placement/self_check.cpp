@@ -1,6 +1,7 @@
 #include "dht/placement/self_check.h"
 
 #include <algorithm>
+#include <cmath>
 #include <ranges>
 
 #include "dht/common_wire.h"
@@ -15,8 +16,8 @@ constexpr Duration kConditionLingers = 5s;
 constexpr int kTicksToStall = 4;
 // Most fills after a restart end sooner, and need not be news.
 constexpr int kTicksOfLongFill = 3;
-// A peer's ranges mostly share their fate, and the other members look too.
-constexpr size_t kRangesInALook = 4;
+// A peer's ranges mostly share their fate, as a team's all do, and the other members look too.
+constexpr double kRangesInALook = 4;
 constexpr Duration kRestBetweenLooks = 1500ms;
 
 void add_once(std::vector<PeerInfo>& peers, const PeerInfo& peer) {
@@ -30,7 +31,9 @@ void add_once(std::vector<PeerInfo>& peers, const PeerInfo& peer) {
 void SelfCheck::tick() {
   const Time now = context_.now();
   const auto replicas = replicas_.all() | std::views::values;
-  if (std::ranges::any_of(replicas, [this](const Replica& replica) { return is_slow_in(replica); })) {
+  // In a large network lateness is no news. Only a suspension is, which stands for the routes that it would change.
+  if (!context_.has_teams() &&
+      std::ranges::any_of(replicas, [this](const Replica& replica) { return is_slow_in(replica); })) {
     slow_until_ = now + kConditionLingers;
   }
   if (context_.store.room_bytes() == 0) {
@@ -42,7 +45,9 @@ void SelfCheck::tick() {
   std::erase_if(findings_, [this](const Finding& finding) { return !still_holds(finding); });
   const bool is_held_up = std::ranges::any_of(replicas, [this](const Replica& one) { return seems_held_up(one); });
   held_up_ticks_ = is_held_up ? held_up_ticks_ + 1 : 0;
-  if (is_held_up && now >= next_look_) {
+  // These surveys only explain the health.
+  if (is_held_up && now >= next_look_ && held_up_ticks_ * kHeartbeatInterval > context_.neighbours.excuse() &&
+      context_.account.spend(ControlAccount::Need::evidence, ranges_in_a_look() * kVoters)) {
     next_look_ = Time::max();
     tasks_.spawn(look_into(choose_suspects()));
   }
@@ -106,9 +111,7 @@ bool SelfCheck::is_slow_in(const Replica& replica) const {
   if (!replica.holds() || replica.outdated()) {
     return false;
   }
-  // An idle machine of a large network often stalls, and its peers must not all make news of that.
-  const Standing own = replica.verdict(context_.evidence()).members[*replica.place()];
-  return context_.has_teams() ? own.is_slow : own.is_late;
+  return replica.verdict(context_.evidence()).members[*replica.place()].is_late;
 }
 
 bool SelfCheck::lacks_holders(const Replica& replica) const {
@@ -140,6 +143,8 @@ bool SelfCheck::still_holds(const Finding& finding) const {
   return replica != nullptr && seems_held_up(*replica);
 }
 
+size_t SelfCheck::ranges_in_a_look() const { return std::lround(std::lerp(kRangesInALook, 1.0, context_.scale())); }
+
 std::vector<Config> SelfCheck::choose_suspects() const {
   std::vector<const Replica*> suspects;
   for (const auto& [first, replica] : replicas_.all()) {
@@ -154,7 +159,7 @@ std::vector<Config> SelfCheck::choose_suspects() const {
                       replica->lease_until() <= context_.now());
   });
   std::vector<Config> chosen;
-  for (const Replica* replica : suspects | std::views::take(kRangesInALook)) {
+  for (const Replica* replica : suspects | std::views::take(ranges_in_a_look())) {
     chosen.push_back(replica->config());
   }
   return chosen;

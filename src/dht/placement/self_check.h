@@ -39,6 +39,7 @@ class SelfCheck {
   bool lacks_holders(const Replica& replica) const;
   bool seems_held_up(const Replica& replica) const;
   bool still_holds(const Finding& finding) const;
+  size_t ranges_in_a_look() const;
   // The anchor comes first, since its survey upholds the lineage for peers that return on old or empty disks. Then come
   // those that were stalled at the last look, and those without a lease.
   std::vector<Config> choose_suspects() const;

@@ -62,7 +62,8 @@ Time Situation::turn_to_suspend(const Tries& tries) const {
   const auto turns_before_mine = std::ranges::count_if(holders.first(*replica.place()), [](const Standing& holder) {
     return holder.unheard < 2 * kHeartbeatInterval && !holder.is_slow;
   });
-  return std::min(tries.slow_holder_since.value_or(Time::max()), now - longest_silence + silence_to_suspend()) +
+  const Time for_slowness = tries.slow_holder_since ? *tries.slow_holder_since + verdict.reprieve : Time::max();
+  return std::min(for_slowness, now - longest_silence + silence_to_suspend()) +
          (turns_before_mine * (kTurnToAct + verdict.slack));
 }
 

@@ -409,7 +409,7 @@ TEST(Teams, APeerThatLostItsRangesUnderCongestionTakesSearchesAfterwards) {
   network.world.run_for(8s);
   network.world.fabric().isolate(dropped.host.address());
   network.world.fabric().set_all_links({});
-  network.world.run_for(10s);
+  network.world.run_for(30s);
   // It hears of its dismissal while replies are still slow.
   network.world.fabric().set_links([slow = dropped.host.address()](Address from, Address to) {
     return from == slow || to == slow ? simulated::Link{.delay = 200ms} : simulated::Link{};
