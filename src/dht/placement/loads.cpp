@@ -24,6 +24,8 @@ constexpr Seconds kShortestReadMemory = 6s;
 // One holder's rate is noisier than the mean of four.
 constexpr double kTrustInOneHolder = 0.9;
 constexpr Duration kSampleInterval = 10s;
+// Times that, at a peer of a large network that leads no range, and so decides nothing by the mean.
+constexpr int kFollowersSampleGaps = 6;
 constexpr Duration kSampleLife = 90s;
 // Growth by this factor brings newcomers that should not wait to be sampled by chance.
 constexpr double kGrowthWorthSampling = 1.02;
@@ -143,9 +145,11 @@ void Loads::tick() {
   // Those that return from an outage are no newcomers.
   const bool may_have_grown = own().ranges() > 0 && !context_.directory.peers().has_mass_outage();
   const bool has_grown = may_have_grown && peers > kGrowthWorthSampling * peers_when_sampled_;
-  if (now >= next_sample_ || has_grown) {
-    next_sample_ = now + kSampleInterval;
-    tasks_.spawn(sample(has_grown ? kPeersResampled : 1));
+  const bool decides =
+      !context_.has_teams() || std::ranges::any_of(replicas_.all() | std::views::values, &Replica::leads);
+  if (!context_.neighbours.has_queues() && (now >= next_sample_ || (has_grown && decides))) {
+    next_sample_ = now + (kSampleInterval * (decides ? 1 : kFollowersSampleGaps));
+    tasks_.spawn(sample(has_grown && decides ? kPeersResampled : 1));
   }
   peers_when_sampled_ = has_grown || !may_have_grown ? peers : std::min(peers, peers_when_sampled_);
 }

@@ -181,7 +181,8 @@ Task<> WordPlanner::relieve_team() {
   for (const storage::ListSummary& list : tools_.store.lists_in({})) {
     longest = list.length > longest.length ? list : longest;
   }
-  if (!tools_.dht.leads(longest.word) ||
+  // A poll asks two dozen peers, so there is none for a list that would not be split whatever their mean.
+  if (!tools_.dht.leads(longest.word) || !overloads_team(longest.length, postings, 1) ||
       static_cast<double>(tools_.store.bytes_in({})) < kBytesWorthWeighing * tools_.dht.mean_load().bytes) {
     co_return;
   }
