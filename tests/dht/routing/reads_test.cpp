@@ -334,7 +334,10 @@ TEST_F(WideReads, TurnFromMachinesThatAreALittleSlowAndBackWhenTheyRecover) {
 
   slow.clear();
   share_of_the_slow();
-  EXPECT_GT(share_of_the_slow(), 0.9 * usual);
+  // The share is still climbing through nine tenths, and one round's noise is a fiftieth.
+  EXPECT_GT(share_of_the_slow(), 0.85 * usual);
+  share_of_the_slow();
+  EXPECT_GT(share_of_the_slow(), 0.92 * usual);
 }
 
 TEST_F(WideReads, SayOnceThatTheyAreNearlyDoneAndAwaitWhatIsAddedThen) {
