@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "dht/digest.h"
 #include "dht/entry.h"
 #include "runtime/future.h"
 #include "runtime/task.h"
@@ -17,6 +18,8 @@ class Store {
  public:
   // Returns whether to go on. The entry is valid during the call only, and the visitor must not change the store.
   using Visitor = std::function<bool(const Entry&)>;
+
+  static constexpr uint64_t kAnyBytes = ~uint64_t{0};
 
   virtual ~Store() = default;
 
@@ -34,6 +37,11 @@ class Store {
   // Visits the winning entries in order of key, then name (as unsigned bytes), from (`key`, `name`) inclusive to the
   // end of key `last`. Starting costs a seek, not a pass over the key's entries.
   virtual void scan(Key key, std::string_view name, Key last, const Visitor& visit) = 0;
+  // The same for the entries that only delete others, and which it may not yet forget.
+  virtual void scan_deletions(const Stretch& stretch, const Visitor& visit) = 0;
+  // Of the stretch, or of its start: about `most_bytes`, or less if that would keep the peer's thread for long. It
+  // always gets further. It need not read the entries, so it may count some that will turn out to be damaged.
+  virtual Digest digest(const Stretch& stretch, uint64_t most_bytes) = 0;
   // Forgets every entry in the range, and gives the space back. A power cut may bring some of them back.
   virtual void drop(Range range) = 0;
 

@@ -34,6 +34,7 @@ Compactor::Compactor(Runtime& runtime, StoreFiles& files, Contents& contents, Fi
       writer_(writer),
       saver_(saver),
       options_(options),
+      joiner_(runtime.clock, contents.values(), writer, options),
       review_timer_(runtime.clock),
       tombstone_timer_(runtime.clock) {}
 
@@ -67,7 +68,7 @@ void Compactor::review() {
                                     return listed.second.outdated_tail_postings() >= 2 * kLeastTrainedLength;
                                   });
   const bool idle_with_log = written == 0 && saver_.bytes_since_checkpoint() > options_.log_file_bytes / kIdleLogShare;
-  if (tails_slow_lookups || idle_with_log || contents_.values().has_waste()) {
+  if (tails_slow_lookups || idle_with_log) {
     saver_.request_checkpoint();
   }
   const bool waits = merges_wait_for_checkpoint();
@@ -84,12 +85,15 @@ Task<> Compactor::work() {
     co_await Sleep(runtime_.clock, Duration::zero());
     const bool trained = co_await train_lists();
     const bool merged = co_await merge_some(co_await conditions());
-    const bool saved = (!merged && files_.unused().empty()) || co_await saver_.commit_files();
+    bool saved = (!merged && files_.unused().empty()) || co_await saver_.commit_files();
+    const bool joined = saved && !merges_wait_for_checkpoint() &&
+                        co_await joiner_.join_some({max_segment_bytes(), files_.free_bytes(), is_full()});
+    saved = saved && ((!joined && files_.unused().empty()) || co_await saver_.commit_files());
     if (merges_wait_for_checkpoint()) {
       // The checkpoint starts the work again, unless it fails.
       review_soon();
     } else {
-      wanted_ = wanted_ || (saved && (trained || merged));
+      wanted_ = wanted_ || (saved && (trained || merged || joined));
     }
     if (!wanted_) {
       co_await await_tombstones();
@@ -176,6 +180,7 @@ Task<MergeConditions> Compactor::conditions() {
   struct Use {
     uint64_t used_bytes = 0;
     uint64_t file_bytes = 0;
+    bool has_sums = true;
 
     double share() const { return static_cast<double>(used_bytes) / static_cast<double>(file_bytes); }
   };
@@ -184,7 +189,7 @@ Task<MergeConditions> Compactor::conditions() {
     for (const std::shared_ptr<Segment>& segment : list.segments()) {
       Use& use = uses[segment->file().number];
       const uint64_t reclaimable = conditions.only_to_shrink ? reclaimable_bytes(*segment, conditions) : 0;
-      use = {use.used_bytes + segment->stored_bytes() - reclaimable, segment->file().body.size()};
+      use = {use.used_bytes + segment->stored_bytes() - reclaimable, segment->file().body.size(), segment->has_sums()};
     }
     return true;
   });
@@ -201,6 +206,11 @@ Task<MergeConditions> Compactor::conditions() {
       break;
     }
     conditions.sparse_files.insert(number);
+  }
+  // Files of store format 1 are emptied too. One at a time, since nothing comes back before a file is empty.
+  const auto outdated = std::ranges::find_if(emptiest, [](const auto& file) { return !file.second.has_sums; });
+  if (outdated != emptiest.end() && conditions.sparse_files.empty() && !conditions.only_to_shrink) {
+    conditions.sparse_files.insert(outdated->first);
   }
   co_return conditions;
 }

@@ -1,12 +1,13 @@
-// Merges segments, trains cells and gives space back, one job at a time. While that is busy, short merges go on beside
-// it, since new segments would otherwise pile up and slow every lookup. A store that nobody writes to sets no timer,
-// once its tombstones have expired.
+// Merges segments, trains cells, joins value files and gives space back, one job at a time. While that is busy, short
+// merges go on beside it, since new segments would otherwise pile up and slow every lookup. A store that nobody writes
+// to sets no timer, once its tombstones have expired.
 #pragma once
 
 #include "storage/contents.h"
 #include "storage/file_writer.h"
 #include "storage/merge_policy.h"
 #include "storage/saver.h"
+#include "storage/value_joiner.h"
 
 namespace mosaic::storage {
 
@@ -49,6 +50,7 @@ class Compactor {
   FileWriter& writer_;
   Saver& saver_;
   const StoreOptions& options_;
+  ValueJoiner joiner_;
   // Since the last review.
   uint64_t recent_lookups_ = 0;
   uint64_t bytes_at_review_ = 0;

@@ -8,20 +8,18 @@ namespace {
 // A fraction of a millisecond's work.
 constexpr size_t kListsAtOnce = 64;
 
-// No posting whose name is at or after `name` has a lower id.
-PostingId first_id_from(std::string_view name) {
-  std::string padded(name.starts_with(kPostingKind) ? name : std::string_view(&kPostingKind, 1));
-  padded.resize(PostingName::kBytes);
-  return *PostingName::parse(padded);
-}
-
 }  // namespace
 
 Contents::Contents(Clock& clock, StoreFiles& files, const StoreOptions& options,
                    const std::function<void(dht::Key)>& on_loss)
-    : clock_(clock), files_(files), on_loss_(on_loss), values_(files, options.log_file_bytes, on_loss) {}
+    : clock_(clock),
+      tombstone_seconds_(options.tombstone_seconds()),
+      files_(files),
+      on_loss_(on_loss),
+      values_(files, options.log_file_bytes, on_loss) {}
 
 size_t Contents::load(const Manifest& manifest) {
+  scrub_ = manifest.scrub;
   size_t unreadable = values_.load(manifest);
   std::map<FileNumber, std::shared_ptr<const CellTree>> trees{{0, untrained_tree_}};
   const auto find_tree = [&](FileNumber number) {
@@ -50,7 +48,7 @@ size_t Contents::load(const Manifest& manifest) {
 }
 
 Manifest Contents::describe(FileNumber first_log) const {
-  Manifest manifest{.first_log = first_log};
+  Manifest manifest{.first_log = first_log, .scrub = scrub_};
   const auto add = [&](const auto& segment) {
     manifest.segments.push_back({segment->file().number, static_cast<uint32_t>(segment->end())});
   };
@@ -116,36 +114,40 @@ void Contents::scan(dht::Key key, std::string_view name, dht::Key last, const dh
   for (auto listed = lists_.lower_bound(key); listed != lists_.end() && listed->first <= last; ++listed) {
     const dht::Key word = listed->first;
     if (!values.visit_before({word, {&kPostingKind, 1}}, visit) ||
-        !scan_postings(word, word == key ? name : std::string_view(), visit)) {
+        !scan_postings(listed->second, {.from = bound_at(key, name, word)}, false, visit)) {
       return;
     }
   }
-  const std::string after_every_name(dht::kMaxNameBytes + 1, '\xff');
-  values.visit_before({last, after_every_name}, visit);
+  values.visit_before({last, dht::Position::after(last).name}, visit);
 }
 
-bool Contents::scan_postings(dht::Key word, std::string_view name, const dht::Store::Visitor& visit) {
-  PostingList* scanned = list(word);
-  if (scanned == nullptr || ValueTable::kind_of(name) > kPostingKind) {
-    return true;
+void Contents::scan_deletions(const dht::Stretch& stretch, const dht::Store::Visitor& visit) {
+  auto listed = lists_.lower_bound(stretch.from.key);
+  while (listed != lists_.end() && listed->first <= stretch.until.key &&
+         scan_postings(listed->second, ids_in(stretch, listed->first), true, visit)) {
+    ++listed;
   }
-  std::optional<PostingId> visited;
+}
+
+bool Contents::scan_postings(PostingList& list, IdSpan span, bool only_deletions, const dht::Store::Visitor& visit) {
+  const Expiry expired = expiry();
   bool stopped = false;
   const auto visit_row = [&](const Row& row, RowKind kind) {
-    const PostingName row_name(row.id());
-    if (row.id() != visited && row_name.view() >= name) {
-      visited = row.id();
+    span.from = bound_of(row.id()) + 1;
+    if (span.from <= span.until &&
+        !(only_deletions && expired.has_passed_for(static_cast<const TombstoneRow&>(row).stored_at))) {
       const bool live = kind == RowKind::posting;
       const std::string_view value = live ? bytes_of(static_cast<const PostingRow&>(row).value) : std::string_view();
-      stopped = !visit({word, row_name.view(), row.version, value});
+      stopped = !visit({list.word(), PostingName(row.id()).view(), row.version, value});
     }
-    return !stopped;
+    return !stopped && span.from < span.until;
   };
+  const std::span<const RowKind> kinds = std::span(kRowKinds).subspan(only_deletions ? 1 : 0);
   // After damage, the scan goes on in the remaining runs.
-  while (!scanned->scan(visited.value_or(first_id_from(name)), visit_row) && !stopped) {
-    settle_damage(*scanned);
+  while (!stopped && span.from < span.until && !list.scan(span.from, kinds, visit_row)) {
+    settle_damage(list);
   }
-  settle_damage(*scanned);
+  settle_damage(list);
   return !stopped;
 }
 

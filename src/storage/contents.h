@@ -41,6 +41,7 @@ class Contents {
   void clear_notes() { notes_.clear(); }
 
   void scan(dht::Key key, std::string_view name, dht::Key last, const dht::Store::Visitor& visit);
+  void scan_deletions(const dht::Stretch& stretch, const dht::Store::Visitor& visit);
   // Null if the word has none.
   PostingList* list(dht::Key word);
   // Call it after reading a list. Salvages and reports the runs found damaged, and says whether there were any.
@@ -66,22 +67,25 @@ class Contents {
   }
   ValueTable& values() { return values_; }
   const ValueTable& values() const { return values_; }
+  ScrubProgress& scrub() { return scrub_; }
   const Notes& notes() const { return notes_; }
   const std::shared_ptr<const CellTree>& untrained_tree() const { return untrained_tree_; }
   // What tombstones age by. It goes on from the newest one on disk, so a calendar that jumps expires none early.
   uint32_t running_seconds() const {
     return seconds_at_opening_ + static_cast<uint32_t>((clock_.now() - opened_at_) / 1s);
   }
+  Expiry expiry() const { return {tombstone_seconds_, running_seconds()}; }
 
  private:
   bool install(const MergePlan& plan, const std::shared_ptr<const StoredFile>& file, uint64_t end);
   bool has_ended(dht::Key word) const { return values_.version_of(word, kEndingName) == dht::Version::final; }
 
-  bool scan_postings(dht::Key word, std::string_view name, const dht::Store::Visitor& visit);
+  bool scan_postings(PostingList& list, IdSpan span, bool only_deletions, const dht::Store::Visitor& visit);
 
   Clock& clock_;
   Time opened_at_ = clock_.now();
   uint32_t seconds_at_opening_ = 0;
+  uint32_t tombstone_seconds_;
   StoreFiles& files_;
   std::function<void(dht::Key)> on_loss_;
   std::shared_ptr<const CellTree> untrained_tree_ = CellTree::untrained();
@@ -91,6 +95,7 @@ class Contents {
   std::vector<dht::Key> wanting_cells_;
   ValueTable values_;
   Notes notes_;
+  ScrubProgress scrub_;
 };
 
 }  // namespace mosaic::storage

@@ -6,6 +6,7 @@
 
 #include "storage/compactor.h"
 #include "storage/contents.h"
+#include "storage/digester.h"
 #include "storage/finder.h"
 #include "storage/log_records.h"
 #include "storage/saver.h"
@@ -62,11 +63,14 @@ struct DiskStore::Parts {
         options(with_logs_to_scale(store_options)),
         files(runtime.disk, options),
         contents(runtime.clock, files, options, [this](dht::Key key) { report_loss(key); }),
-        writer(runtime, files, contents, options),
+        writer(runtime, files, contents),
         saver(runtime, files, contents, writer, options, recover_and_report(), [this] { after_checkpoint(); }),
         compactor(runtime, files, contents, writer, saver, options),
-        scrubber(runtime, contents, options, [this] { compactor.review_soon(); }) {
+        scrubber(runtime, contents, saver, options, [this] { compactor.start(); }) {
     opened = true;
+    if (totals.damage_found > 0) {
+      scrubber.start_soon();
+    }
   }
 
   Recovery recover_and_report() {
@@ -98,6 +102,7 @@ struct DiskStore::Parts {
       // Salvaged rows are in memory until then.
       saver.request_checkpoint();
       compactor.review_soon();
+      scrubber.start_soon();
     }
     if (loss_handler) {
       loss_handler(dht::Range::around(key, dht::Range::kMaxDepth));
@@ -219,6 +224,14 @@ Future<bool> DiskStore::sync() { return parts_->saver.sync(); }
 
 void DiskStore::scan(dht::Key key, std::string_view name, dht::Key last, const Visitor& visit) {
   parts_->contents.scan(key, name, last, visit);
+}
+
+void DiskStore::scan_deletions(const dht::Stretch& stretch, const Visitor& visit) {
+  parts_->contents.scan_deletions(stretch, visit);
+}
+
+dht::Digest DiskStore::digest(const dht::Stretch& stretch, uint64_t most_bytes) {
+  return digest_of(parts_->contents, stretch, most_bytes);
 }
 
 void DiskStore::drop(dht::Range range) {

@@ -72,8 +72,8 @@ std::vector<const vision::Code*> sample_of(std::span<const std::shared_ptr<const
 
 FileWriter::Plans FileWriter::finalize(std::vector<MergePlan> plans) const {
   for (MergePlan& plan : plans) {
-    plan.tombstone_seconds = options_.tombstone_seconds();
-    plan.now = contents_.running_seconds();
+    plan.expiry = contents_.expiry();
+    plan.settles = files_.bytes_below(kGrowthEndsAt) > 0;
   }
   return std::make_shared<const std::vector<MergePlan>>(std::move(plans));
 }
@@ -110,7 +110,7 @@ Task<std::optional<WrittenSegments>> FileWriter::write_segments(Plans plans) {
 Task<std::shared_ptr<const StoredFile>> FileWriter::write_values(ValueFile values) {
   const FileNumber number = values.number();
   const std::shared_ptr<const ValueFile::Draft> draft = values.draft();
-  const uint64_t expected_bytes = draft->values.size() + draft->directory.bytes().size();
+  const uint64_t expected_bytes = draft->values.size() + draft->directory.size();
   co_return co_await write(number, FileKind::values, expected_bytes,
                            [draft, number, offset = size_t{0}](std::string& out) mutable {
                              out.append(draft->values, offset, kPieceBytes);
@@ -118,9 +118,17 @@ Task<std::shared_ptr<const StoredFile>> FileWriter::write_values(ValueFile value
                              if (offset < draft->values.size()) {
                                return Progress::more;
                              }
-                             out += draft->ending(number);
+                             out += draft->directory.ending(number);
                              return Progress::done;
                            });
+}
+
+Task<std::shared_ptr<const StoredFile>> FileWriter::write_values(std::shared_ptr<ValueJoin> join) {
+  const FileNumber number = files_.take_number();
+  Source source = [copy = ValueJoin::copier(join, number)](std::string& out) {
+    return copy(out) ? Progress::more : Progress::done;
+  };
+  co_return co_await write(number, FileKind::values, join->expected_bytes(), std::move(source));
 }
 
 Task<std::shared_ptr<const CellTree>> FileWriter::write_tree(std::vector<std::shared_ptr<const Segment>> segments,
@@ -170,7 +178,8 @@ Task<std::shared_ptr<const StoredFile>> FileWriter::write(FileNumber number, Fil
   const auto job = std::make_shared<Job>(
       Job{.file = files_.create(number, kind, expected_bytes),
           .source = std::move(source),
-          .piece_bytes = expected_bytes < kLeastBytesForHugePieces ? kPieceBytes : kHugePieceBytes});
+          .piece_bytes = kind == FileKind::postings && expected_bytes >= kLeastBytesForHugePieces ? kHugePieceBytes
+                                                                                                  : kPieceBytes});
   bool written = true;
   while (written && job->progress == Progress::more) {
     co_await runtime_.workers.run([job] { job->step(); });

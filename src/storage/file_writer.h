@@ -19,14 +19,15 @@ class FileWriter {
  public:
   using Plans = std::shared_ptr<const std::vector<MergePlan>>;
 
-  FileWriter(Runtime& runtime, StoreFiles& files, Contents& contents, const StoreOptions& options)
-      : runtime_(runtime), files_(files), contents_(contents), options_(options) {}
+  FileWriter(Runtime& runtime, StoreFiles& files, Contents& contents)
+      : runtime_(runtime), files_(files), contents_(contents) {}
 
   // Fills in what the plans need to know about time.
   Plans finalize(std::vector<MergePlan> plans) const;
   // Nothing if the disk failed or an input turned out to be damaged.
   Task<std::optional<WrittenSegments>> write_segments(Plans plans);
   Task<std::shared_ptr<const StoredFile>> write_values(ValueFile values);
+  Task<std::shared_ptr<const StoredFile>> write_values(std::shared_ptr<ValueJoin> join);
   // Trains on the list's segments.
   Task<std::shared_ptr<const CellTree>> write_tree(std::vector<std::shared_ptr<const Segment>> segments,
                                                    uint64_t length);
@@ -42,7 +43,6 @@ class FileWriter {
   Runtime& runtime_;
   StoreFiles& files_;
   Contents& contents_;
-  const StoreOptions& options_;
 };
 
 }  // namespace mosaic::storage

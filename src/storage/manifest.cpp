@@ -9,7 +9,8 @@ Manifest Manifest::parse(std::string_view bytes) {
   return {.first_log = reader.read<FileNumber>(),
           .segments = read_array<SegmentPlace>(reader),
           .value_files = read_array<FileNumber>(reader),
-          .dropped = read_array<DroppedRange>(reader)};
+          .dropped = read_array<DroppedRange>(reader),
+          .scrub = reader.read<ScrubProgress>()};
 }
 
 std::string Manifest::bytes() const {
@@ -18,6 +19,7 @@ std::string Manifest::bytes() const {
   append_array(out, segments);
   append_array(out, value_files);
   append_array(out, dropped);
+  append(out, scrub);
   return out;
 }
 

@@ -17,6 +17,13 @@ struct [[gnu::packed]] DroppedRange {
   FileNumber before_file = 0;
 };
 
+struct [[gnu::packed]] ScrubProgress {
+  // When the pass begins or began, in seconds of the calendar. Zero if none has been planned.
+  int64_t due_at = 0;
+  // The pass has read the files below this one.
+  FileNumber next_file = 0;
+};
+
 struct Manifest {
   struct SegmentPlace {
     FileNumber file = 0;
@@ -29,6 +36,7 @@ struct Manifest {
   // In order of number.
   std::vector<FileNumber> value_files;
   std::vector<DroppedRange> dropped;
+  ScrubProgress scrub;
 
   static Manifest parse(std::string_view bytes);
   std::string bytes() const;

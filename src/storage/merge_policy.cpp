@@ -53,7 +53,8 @@ bool has_tombstones_due(const Segment& segment, const MergeConditions& condition
 bool must_be_rewritten(const Segment& segment, const PostingList& list, const MergeConditions& conditions) {
   const uint64_t row_bytes = row_bytes_of(segment);
   const uint64_t waste = row_bytes - segment.current_bytes();
-  return segment.tree() != list.tree() || conditions.sparse_files.contains(segment.file().number) ||
+  return (segment.is_unsettled() && conditions.activity == Activity::searching) || segment.tree() != list.tree() ||
+         conditions.sparse_files.contains(segment.file().number) ||
          waste * patience_when(conditions.activity).waste_share >= row_bytes || has_tombstones_due(segment, conditions);
 }
 

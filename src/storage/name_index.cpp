@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstring>
+#include <tuple>
 
 namespace mosaic::storage {
 namespace {
@@ -10,6 +11,8 @@ namespace {
 constexpr size_t kMaxChunkBytes = 1536;
 // Chunks grow by this much at a time, where a string would double.
 constexpr size_t kGrowthBytes = 128;
+// About what chunks have on average once names have been added at random.
+constexpr size_t kLoadedChunkBytes = 1024;
 
 // The name follows it.
 struct [[gnu::packed]] EntryHead {
@@ -34,6 +37,49 @@ void NameIndex::Position::advance() {
 }
 
 ValueSlot NameIndex::Position::slot() const { return head_at(index_->chunks_[chunk_].entries, offset_).slot; }
+
+void NameIndex::Loader::add(Name name, ValueSlot slot) {
+  const EntryHead head{name.first, slot, static_cast<uint8_t>(name.second.size())};
+  lots_.at(static_cast<uint64_t>(name.first) >> 56).append(bytes_of(head)).append(name.second);
+}
+
+NameIndex NameIndex::Loader::finish(const std::function<void(Name, ValueSlot)>& visit) && {
+  NameIndex index;
+  std::string chunk;
+  const auto end_chunk = [&] {
+    if (!chunk.empty()) {
+      index.chunks_.push_back({head_at(chunk, 0).key, chunk});
+      chunk.clear();
+    }
+  };
+  std::vector<std::pair<dht::Key, size_t>> order;
+  for (std::string& unsorted : lots_) {
+    const std::string lot = std::move(unsorted);
+    order.clear();
+    for (size_t offset = 0; offset < lot.size(); offset = next_offset(lot, offset)) {
+      order.emplace_back(dht::Key{head_at(lot, offset).key}, offset);
+    }
+    const auto rest_of = [&](size_t offset) {
+      return std::tuple(name_at(lot, offset).second, dht::Version{head_at(lot, offset).slot.version}, offset);
+    };
+    std::ranges::sort(order, [&](const auto& one, const auto& other) {
+      return one.first != other.first ? one.first < other.first : rest_of(one.second) < rest_of(other.second);
+    });
+    for (size_t i = 0; i < order.size(); ++i) {
+      const size_t offset = order[i].second;
+      if (i + 1 < order.size() && name_at(lot, order[i + 1].second) == name_at(lot, offset)) {
+        continue;
+      }
+      visit(name_at(lot, offset), head_at(lot, offset).slot);
+      chunk.append(lot, offset, next_offset(lot, offset) - offset);
+      if (chunk.size() >= kLoadedChunkBytes) {
+        end_chunk();
+      }
+    }
+  }
+  end_chunk();
+  return index;
+}
 
 NameIndex::Name NameIndex::name_at(std::string_view entries, size_t offset) {
   const EntryHead& head = head_at(entries, offset);

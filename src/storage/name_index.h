@@ -2,6 +2,8 @@
 // hundreds of thousands of names and a tree's nodes would take more than twice the memory.
 #pragma once
 
+#include <array>
+#include <functional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -11,13 +13,6 @@
 #include "storage/value_file.h"
 
 namespace mosaic::storage {
-
-struct [[gnu::packed]] ValueSlot {
-  dht::Version version{};
-  // Zero if there is no value, or it is lost.
-  FileNumber file = 0;
-  ValueExtent extent;
-};
 
 class NameIndex {
  public:
@@ -40,6 +35,19 @@ class NameIndex {
     const NameIndex* index_;
     size_t chunk_;
     size_t offset_;
+  };
+
+  // Builds a whole index, in far less time than adding its names one by one.
+  class Loader {
+   public:
+    // Of the slots with one name, the highest version stays. In a tie the later does: it may repair a damaged one.
+    void add(Name name, ValueSlot slot);
+    // `visit` hears of those that stay.
+    NameIndex finish(const std::function<void(Name, ValueSlot)>& visit) &&;
+
+   private:
+    // Entries in order of arrival, by the first byte of their keys. Each lot is sorted within the processor's cache.
+    std::array<std::string, 256> lots_;
   };
 
   // The first name that is not lower.

@@ -1,16 +1,6 @@
 #include "storage/posting.h"
 
-#include <cstring>
-
 namespace mosaic::storage {
-
-PostingName::PostingName(PostingId id) {
-  const uint64_t image = __builtin_bswap64(static_cast<uint64_t>(id.image));
-  const uint16_t ordinal = __builtin_bswap16(id.ordinal);
-  bytes_[0] = kPostingKind;
-  std::memcpy(&bytes_[1], &image, sizeof image);
-  std::memcpy(&bytes_[1 + sizeof image], &ordinal, sizeof ordinal);
-}
 
 std::optional<PostingId> PostingName::parse(std::string_view name) {
   if (name.size() != kBytes || name.front() != kPostingKind) {

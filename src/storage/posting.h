@@ -4,6 +4,7 @@
 #include <array>
 #include <compare>
 #include <cstdint>
+#include <cstring>
 #include <optional>
 #include <string_view>
 
@@ -33,12 +34,17 @@ class PostingName {
  public:
   static constexpr size_t kBytes = 11;
 
-  explicit PostingName(PostingId id);
+  explicit PostingName(PostingId id) : bytes_{kPostingKind} {
+    const uint64_t image = __builtin_bswap64(static_cast<uint64_t>(id.image));
+    const uint16_t ordinal = __builtin_bswap16(id.ordinal);
+    std::memcpy(&bytes_[1], &image, sizeof image);
+    std::memcpy(&bytes_[1 + sizeof image], &ordinal, sizeof ordinal);
+  }
   static std::optional<PostingId> parse(std::string_view name);
   std::string_view view() const { return {bytes_.data(), bytes_.size()}; }
 
  private:
-  std::array<char, kBytes> bytes_{};
+  std::array<char, kBytes> bytes_;
 };
 
 // The value of a live posting. A tombstone's value is empty.

@@ -61,6 +61,29 @@ void catch_up(const MergePlan::Input& input, Segment& merged) {
   });
 }
 
+// For two segments of which neither knows the other, as when they were written side by side.
+void note_unsettled(Segment& one, Segment& other) {
+  if (one.has_sums() && other.has_sums() && (one.has_overriding_rows() || other.has_overriding_rows())) {
+    (one.stored_bytes() < other.stored_bytes() ? one : other).mark_unsettled();
+  }
+}
+
+// Compares the run's overriding rows with their rivals in the other, and supersedes the lower of each pair.
+void settle_by_reading(Run& run, Run& other) {
+  for (const Place place : run.overriding_rows()) {
+    const Row* row = run.superseded().contains(place) ? nullptr : run.row(place);
+    const std::optional<Place> rival = row != nullptr ? other.find(row->id()) : std::nullopt;
+    if (!rival || other.superseded().contains(*rival)) {
+      continue;
+    }
+    if (other.unchecked_row(*rival).version <= row->version) {
+      other.supersede(*rival);
+    } else {
+      run.supersede(place);
+    }
+  }
+}
+
 }  // namespace
 
 bool PostingList::merge(const Posting& posting, uint32_t now) {
@@ -101,7 +124,8 @@ std::optional<Posting> PostingList::find(PostingId id) const {
   return posting_of(found.row(), found.place.kind());
 }
 
-bool PostingList::scan(PostingId from, const std::function<bool(const Row&, RowKind)>& visit) {
+bool PostingList::scan(IdBound from, std::span<const RowKind> kinds,
+                       const std::function<bool(const Row&, RowKind)>& visit) {
   // The visitor may read the store, and so discard damaged runs: these copies keep them alive.
   const std::vector<std::shared_ptr<Segment>> segments = segments_;
   for (OrderedTail& entry : tails_) {
@@ -117,11 +141,35 @@ bool PostingList::scan(PostingId from, const std::function<bool(const Row&, RowK
   for (const OrderedTail& entry : tails) {
     sources.push_back({entry.tail.get(), &entry.tail->superseded(), entry.order.get()});
   }
-  RowCursor cursor(std::move(sources), kRowKinds, from);
+  RowCursor cursor(std::move(sources), kinds, from);
   while (!cursor.done() && !cursor.met_damage() && visit(cursor.row(), cursor.place().kind())) {
     cursor.advance();
   }
   return cursor.done() && !cursor.met_damage();
+}
+
+dht::Digest PostingList::digest(IdSpan span, Expiry expiry) {
+  dht::Digest digest;
+  // Returns the bytes that it read.
+  const auto add = [&](const Run& run, const RowOrder* order, bool has_expired) {
+    uint64_t bytes_read = 0;
+    for (const RowKind kind : kRowKinds) {
+      const RowTally tally = run.tally(span, kind, order);
+      const bool is_lasting = kind == RowKind::posting;
+      (is_lasting ? digest.lasting : digest.deletions)
+          .add({is_lasting || !has_expired ? tally.sum : 0, tally.rows * kEntryBytes[kind]});
+      bytes_read += tally.rows_read * row_bytes(kind);
+    }
+    return bytes_read;
+  };
+  for (const std::shared_ptr<Segment>& segment : segments_) {
+    digest.bytes_read += add(*segment, nullptr, expiry.has_passed_for(segment->last_tombstone_at()));
+  }
+  for (OrderedTail& entry : tails_) {
+    entry.order = entry.tail->order(entry.order);
+    add(*entry.tail, entry.order.get(), false);
+  }
+  return digest;
 }
 
 std::vector<vision::Code> PostingList::sample_codes(size_t count, Random& random) const {
@@ -211,20 +259,14 @@ void PostingList::add_segment(std::shared_ptr<Segment> segment) {
 }
 
 void PostingList::settle_overrides() {
-  for (Run* run : runs_) {
-    for (const Place place : run->overriding_rows()) {
-      const Row* row = run->row(place);
-      for (Run* other : runs_) {
-        const bool compared = row != nullptr && other != run && !run->superseded().contains(place);
-        const std::optional<Place> rival = compared ? other->find(row->id()) : std::nullopt;
-        if (!rival || other->superseded().contains(*rival)) {
-          continue;
-        }
-        if (other->unchecked_row(*rival).version <= row->version) {
-          other->supersede(*rival);
-        } else {
-          run->supersede(place);
-        }
+  for (size_t first = 0; first < segments_.size(); ++first) {
+    for (size_t second = first + 1; second < segments_.size(); ++second) {
+      Segment& one = *segments_[first];
+      Segment& other = *segments_[second];
+      if (!one.settle_with(other) && !other.settle_with(one)) {
+        settle_by_reading(one, other);
+        settle_by_reading(other, one);
+        note_unsettled(one, other);
       }
     }
   }
@@ -279,6 +321,11 @@ bool PostingList::install(const MergePlan& plan, std::shared_ptr<Segment> merged
     catch_up(input, *merged);
   }
   if (merged->row_count(RowKind::posting) + merged->row_count(RowKind::tombstone) > 0) {
+    for (const std::shared_ptr<Segment>& segment : segments_) {
+      if (!is_input(*segment) && std::ranges::find(plan.others, segment) == plan.others.end()) {
+        note_unsettled(*merged, *segment);
+      }
+    }
     segments_.push_back(std::move(merged));
   }
   remove_runs(is_input);
@@ -305,6 +352,29 @@ uint64_t PostingList::current_bytes() const {
     bytes += run->current_bytes();
   }
   return bytes;
+}
+
+uint64_t PostingList::entry_bytes() const {
+  uint64_t bytes = 0;
+  for (const Run* run : runs_) {
+    for (const RowKind kind : kRowKinds) {
+      bytes += run->current_count(kind) * kEntryBytes[kind];
+    }
+  }
+  return bytes;
+}
+
+uint64_t PostingList::rows_without_sums() const {
+  uint64_t rows = 0;
+  for (const RowKind kind : kRowKinds) {
+    for (const std::shared_ptr<Segment>& segment : segments_) {
+      rows += segment->has_sums() ? 0 : segment->row_count(kind);
+    }
+    for (const OrderedTail& entry : tails_) {
+      rows += entry.tail->row_count(kind);
+    }
+  }
+  return rows;
 }
 
 uint64_t PostingList::outdated_tail_postings() const {

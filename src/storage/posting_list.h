@@ -31,7 +31,8 @@ class PostingList {
   void fill_cells();
   std::optional<Posting> find(PostingId id) const;
   // Visits rows in order from `from`, until the visitor returns false or damage turns up. True if it reached the end.
-  bool scan(PostingId from, const std::function<bool(const Row&, RowKind)>& visit);
+  bool scan(IdBound from, std::span<const RowKind> kinds, const std::function<bool(const Row&, RowKind)>& visit);
+  dht::Digest digest(IdSpan span, Expiry expiry);
   std::vector<vision::Code> sample_codes(size_t count, Random& random) const;
   std::vector<PostingId> newest_tombstones(size_t count) const;
 
@@ -72,6 +73,10 @@ class PostingList {
   // Live postings.
   uint64_t length() const;
   uint64_t current_bytes() const;
+  // What its rows take as entries.
+  uint64_t entry_bytes() const;
+  // Those that a digest has to hash.
+  uint64_t rows_without_sums() const;
   // Postings in tails that do not use the list's tree, and so slow lookups down.
   uint64_t outdated_tail_postings() const;
 

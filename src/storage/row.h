@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "dht/digest.h"
 #include "runtime/hash.h"
 #include "storage/posting.h"
 
@@ -30,6 +31,8 @@ struct [[gnu::packed]] Row {
   uint16_t ordinal = 0;
 
   PostingId id() const { return {image, ordinal}; }
+  // As its entry counts in a digest.
+  uint64_t hash(dht::Key word) const { return dht::entry_hash(word, PostingName(id()).view(), version); }
 };
 
 struct PostingRow : Row {
@@ -47,10 +50,22 @@ constexpr size_t row_bytes(RowKind kind) {
   return kind == RowKind::posting ? sizeof(PostingRow) : sizeof(TombstoneRow);
 }
 
+// What a row takes as an entry.
+inline constexpr ByRowKind<size_t> kEntryBytes{
+    {dht::entry_bytes(PostingName::kBytes, sizeof(PostingValue)), dht::entry_bytes(PostingName::kBytes, 0)}};
+
 template <typename KindOfRow>
 uint32_t row_checksum(const KindOfRow& row, dht::Key word) {
   return static_cast<uint32_t>(hash64(bytes_of(row).substr(sizeof row.checksum), static_cast<uint64_t>(word)));
 }
+
+// When tombstones may be forgotten, in running seconds.
+struct Expiry {
+  uint32_t lifetime = 0;
+  uint32_t now = 0;
+
+  bool has_passed_for(uint32_t stored_at) const { return uint64_t{stored_at} + lifetime <= now; }
+};
 
 // A row's position in its run.
 class Place {
@@ -81,6 +96,17 @@ class RowSet {
   }
 
   uint32_t count(RowKind kind) const { return counts_[kind]; }
+  // Among the indexes from `first` to just before `end`.
+  uint32_t count(RowKind kind, uint32_t first, uint32_t end) const {
+    const auto below = [&](uint32_t index) {
+      return std::popcount(word(kind, index / kWordBits) & (bit_of({kind, index}) - 1));
+    };
+    uint32_t count = below(end) - below(first);
+    for (size_t at = first / kWordBits; at < std::min<size_t>(end / kWordBits, words_[kind].size()); ++at) {
+      count += std::popcount(words_[kind][at]);
+    }
+    return count;
+  }
 
   template <typename Visit>
   void for_each_not_in(const RowSet& other, Visit visit) const {

@@ -14,12 +14,12 @@ constexpr uint32_t kMostRowsBetweenReadAheads = 2048;
 
 }  // namespace
 
-RowCursor::RowCursor(std::vector<Source> sources, std::span<const RowKind> kinds, PostingId from)
+RowCursor::RowCursor(std::vector<Source> sources, std::span<const RowKind> kinds, IdBound from)
     : sources_(std::move(sources)) {
   for (uint32_t index = 0; index < sources_.size(); ++index) {
     const Source& source = sources_[index];
     for (const RowKind kind : kinds) {
-      Stream stream{.place = {kind, 0}, .next_rank = source.run->rank_of(from, kind, source.order), .source = index};
+      Stream stream{.place = {kind, 0}, .next_rank = source.run->seek(from, kind, source.order), .source = index};
       if (step(stream)) {
         heap_.push_back(stream);
       }

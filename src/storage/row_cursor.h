@@ -17,7 +17,7 @@ class RowCursor {
     const RowOrder* order = nullptr;
   };
 
-  RowCursor(std::vector<Source> sources, std::span<const RowKind> kinds, PostingId from);
+  RowCursor(std::vector<Source> sources, std::span<const RowKind> kinds, IdBound from);
 
   bool done() const { return heap_.empty(); }
   void advance();

@@ -56,6 +56,25 @@ uint32_t Run::rank_of(PostingId id, RowKind kind, const RowOrder* order) const {
   return low;
 }
 
+uint32_t Run::seek(IdBound bound, RowKind kind, const RowOrder* order) const {
+  return bound < kIdsEnd ? rank_of(id_at(bound), kind, order) : row_count(kind);
+}
+
+RowTally Run::tally(IdSpan span, RowKind kind, const RowOrder* order) const {
+  const uint32_t first = seek(span.from, kind, order);
+  const uint32_t end = std::max(first, seek(span.until, kind, order));
+  read_rows_ahead({kind, first}, end - first);
+  RowTally tally{.rows_read = end - first};
+  for (uint32_t rank = first; rank < end; ++rank) {
+    const Place place(kind, order != nullptr ? (*order)[kind][rank] : rank);
+    if (const Row* current = superseded_.contains(place) ? nullptr : row(place)) {
+      tally.sum += current->hash(word_);
+      ++tally.rows;
+    }
+  }
+  return tally;
+}
+
 void Run::find_twigs(const CellTree& tree, Grain grain, uint32_t first, std::span<Cell> twigs) const {
   std::array<const vision::Code*, kCodesAtOnce> codes;
   for (uint32_t i = 0; i < twigs.size(); ++i) {

@@ -10,6 +10,7 @@
 
 #include "storage/cell_tree.h"
 #include "storage/cold_reads.h"
+#include "storage/id_span.h"
 #include "storage/row.h"
 #include "storage/signature.h"
 
@@ -36,6 +37,15 @@ struct HashedImage {
 
 // The indexes of a run's rows in order of id.
 using RowOrder = ByRowKind<std::vector<uint32_t>>;
+
+// Of the rows in a span of ids that are not superseded.
+struct RowTally {
+  // Of their hashes.
+  uint64_t sum = 0;
+  uint32_t rows = 0;
+  // What finding this took.
+  uint32_t rows_read = 0;
+};
 
 // A read that meets damage marks the run, and gives nothing. Once a run has stopped growing its const methods may be
 // called from any thread, except those about superseded rows.
@@ -102,9 +112,14 @@ class Run {
   }
   // How many rows of the kind have a lower id. `order` is what `order` gave.
   uint32_t rank_of(PostingId id, RowKind kind, const RowOrder* order) const;
+  // The same, where touching few pages of the disk matters more than time.
+  virtual uint32_t seek(IdBound bound, RowKind kind, const RowOrder* order) const;
+  // This one reads the rows.
+  virtual RowTally tally(IdSpan span, RowKind kind, const RowOrder* order) const;
 
   const RowSet& superseded() const { return superseded_; }
-  void supersede(Place place) { superseded_.insert(place); }
+  // REQUIRES: the row has been read, and was intact.
+  virtual void supersede(Place place) { superseded_.insert(place); }
   uint32_t current_count(RowKind kind) const { return row_counts_[kind] - superseded_.count(kind); }
   // What the rows that are not superseded take in a segment.
   uint64_t current_bytes() const;

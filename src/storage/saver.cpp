@@ -101,7 +101,6 @@ Task<> Saver::checkpoint_while_wanted() {
       retry_later();
     } else {
       retry_delay_ = kFirstRetryDelay;
-      checkpoint_wanted_ = checkpoint_wanted_ || contents_.values().has_waste();
       on_checkpoint_();
     }
     while (!held_syncs_.empty()) {
@@ -118,13 +117,6 @@ Task<> Saver::checkpoint_while_wanted() {
 }
 
 Task<bool> Saver::checkpoint() {
-  if (!checkpoint_failed_ && contents_.values().choose_files_to_empty()) {
-    for (std::optional<ValueTable::Cursor> cursor(std::in_place); cursor;
-         cursor = contents_.values().move_out_some(*cursor)) {
-      co_await Sleep(runtime_.clock, Duration::zero());
-    }
-  }
-
   checkpoint_wanted_ = false;
   const FileNumber log = start_log();
   frozen_bytes_ = recorded_bytes_;

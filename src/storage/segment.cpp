@@ -5,59 +5,79 @@ namespace {
 
 // Where each section starts, from the start of the segment.
 struct Layout {
-  explicit Layout(const SegmentTrailer& trailer)
+  explicit Layout(const SegmentTrailers& trailers)
+      : Layout(trailers.main, trailers.sums.value_or(SumsTrailer{}), trailers.sealed_bytes()) {}
+  Layout(const SegmentTrailer& trailer, const SumsTrailer& sums, size_t sealed_bytes)
       : tombstones(uint64_t{trailer.posting_count} * sizeof(PostingRow)),
         cells((tombstones + (uint64_t{trailer.tombstone_count} * sizeof(TombstoneRow)) + kSegmentAlignment - 1) /
               kSegmentAlignment * kSegmentAlignment),
         cell_table(cells + (uint64_t{trailer.posting_count} * kCellBytesPerPosting)),
         filter(cell_table + ((uint64_t{trailer.cell_count} + 1) * sizeof(CellTableEntry))),
         overriding(filter + (uint64_t{trailer.filter_blocks} * sizeof(FilterBlock))),
-        end(overriding + (uint64_t{trailer.overriding_count} * sizeof(Place)) + kSealedTrailerBytes) {}
+        hidden(overriding + (uint64_t{trailer.overriding_count} * sizeof(Place))),
+        settled(hidden + (uint64_t{sums.hidden_count} * sizeof(HiddenRow))),
+        posting_sums(settled + (uint64_t{sums.settled_count} * sizeof(SettledSegment))),
+        tombstone_sums(posting_sums + (sums.postings.table_size() * sizeof(BucketEnd))),
+        end(tombstone_sums + (sums.tombstones.table_size() * sizeof(BucketEnd)) + sealed_bytes) {}
 
   uint64_t tombstones;
   uint64_t cells;
   uint64_t cell_table;
   uint64_t filter;
   uint64_t overriding;
+  uint64_t hidden;
+  uint64_t settled;
+  uint64_t posting_sums;
+  uint64_t tombstone_sums;
   uint64_t end;
 };
 
-std::optional<SegmentTrailer> read_trailer(const StoredFile& file, uint64_t end) {
-  if (end < kSealedTrailerBytes || end > file.body.size()) {
-    return std::nullopt;
+// Only the seal tells the formats apart, since a file's header may be damaged.
+std::optional<SegmentTrailers> read_trailers(const StoredFile& file, uint64_t end) {
+  for (SegmentTrailers trailers : {SegmentTrailers{.sums = SumsTrailer{}}, SegmentTrailers{}}) {
+    const size_t size = trailers.sealed_bytes();
+    const bool fits = size <= end && end <= file.body.size();
+    if (const auto bytes = fits ? unseal(file.body.substr(end - size, size), file.number) : std::nullopt) {
+      ByteReader reader(*bytes);
+      if (trailers.sums) {
+        trailers.sums = reader.read<SumsTrailer>();
+      }
+      trailers.main = reader.read<SegmentTrailer>();
+      return trailers;
+    }
   }
-  const std::optional<std::string_view> bytes =
-      unseal(file.body.substr(end - kSealedTrailerBytes, kSealedTrailerBytes), file.number);
-  return bytes ? std::optional(ByteReader(*bytes).read<SegmentTrailer>()) : std::nullopt;
+  return std::nullopt;
 }
 
 }  // namespace
 
 std::shared_ptr<Segment> Segment::open(std::shared_ptr<const StoredFile> file, uint64_t end,
                                        const TreeFinder& find_tree) {
-  const std::optional<SegmentTrailer> trailer = file ? read_trailer(*file, end) : std::nullopt;
-  if (!trailer || Layout(*trailer).end > end) {
+  const std::optional<SegmentTrailers> trailers = file ? read_trailers(*file, end) : std::nullopt;
+  if (!trailers || Layout(*trailers).end > end) {
     return nullptr;
   }
-  const std::shared_ptr<const CellTree> tree = find_tree(trailer->tree_file);
-  const bool fits = tree && tree->cell_count(static_cast<Grain>(trailer->grain)) == trailer->cell_count;
-  return std::make_shared<Segment>(std::move(file), end, *trailer, fits ? tree : nullptr);
+  const SegmentTrailer& trailer = trailers->main;
+  const std::shared_ptr<const CellTree> tree = find_tree(trailer.tree_file);
+  const bool fits = tree && tree->cell_count(static_cast<Grain>(trailer.grain)) == trailer.cell_count;
+  return std::make_shared<Segment>(std::move(file), end, *trailers, fits ? tree : nullptr);
 }
 
 uint64_t Segment::overhead_bytes(size_t cell_count, uint64_t image_count) {
-  return kSegmentAlignment + Layout({.cell_count = static_cast<uint32_t>(cell_count),
-                                     .filter_blocks = static_cast<uint32_t>((image_count / FilterBlock::kImages) + 1)})
-                                 .end;
+  const SegmentTrailer trailer{.cell_count = static_cast<uint32_t>(cell_count),
+                               .filter_blocks = static_cast<uint32_t>((image_count / FilterBlock::kImages) + 1)};
+  return kSegmentAlignment + Layout({SumsTrailer{}, trailer}).end;
 }
 
-Segment::Segment(std::shared_ptr<const StoredFile> file, uint64_t end, const SegmentTrailer& trailer,
+Segment::Segment(std::shared_ptr<const StoredFile> file, uint64_t end, const SegmentTrailers& trailers,
                  const std::shared_ptr<const CellTree>& tree)
-    : Run(trailer.word, tree ? tree : CellTree::untrained(), tree ? static_cast<Grain>(trailer.grain) : Grain::twigs,
-          tree ? file->mapping.get() : nullptr),
+    : Run(trailers.main.word, tree ? tree : CellTree::untrained(),
+          tree ? static_cast<Grain>(trailers.main.grain) : Grain::twigs, tree ? file->mapping.get() : nullptr),
       file_(std::move(file)),
       end_(end),
-      trailer_(trailer) {
-  const Layout layout(trailer);
+      trailers_(trailers) {
+  const SegmentTrailer& trailer = trailers.main;
+  const Layout layout(trailers);
   const char* start = file_->body.data() + (end - layout.end);
   set_rows(RowKind::posting, start, trailer.posting_count);
   set_rows(RowKind::tombstone, start + layout.tombstones, trailer.tombstone_count);
@@ -65,6 +85,13 @@ Segment::Segment(std::shared_ptr<const StoredFile> file, uint64_t end, const Seg
   cell_table_ = reinterpret_cast<const CellTableEntry*>(start + layout.cell_table);
   filter_ = {reinterpret_cast<const FilterBlock*>(start + layout.filter), trailer.filter_blocks};
   overriding_ = {reinterpret_cast<const Place*>(start + layout.overriding), trailer.overriding_count};
+  hidden_ = reinterpret_cast<const HiddenRow*>(start + layout.hidden);
+  if (const std::optional<SumsTrailer>& sums = trailers.sums) {
+    settled_ = {reinterpret_cast<const SettledSegment*>(start + layout.settled), sums->settled_count};
+    const auto table_at = [start](uint64_t offset) { return reinterpret_cast<const BucketEnd*>(start + offset); };
+    sums_[RowKind::posting].emplace(*this, RowKind::posting, sums->postings, table_at(layout.posting_sums));
+    sums_[RowKind::tombstone].emplace(*this, RowKind::tombstone, sums->tombstones, table_at(layout.tombstone_sums));
+  }
   if (!tree) {
     make_one_cell();
   }
@@ -89,7 +116,7 @@ void Segment::make_one_cell() {
   cell_table_ = own_cell_table_.data();
 }
 
-uint64_t Segment::stored_bytes() const { return Layout(trailer_).end; }
+uint64_t Segment::stored_bytes() const { return Layout(trailers_).end; }
 
 void Segment::read_ahead() const {
   file_->mapping->read_ahead(file_->body.substr(end_ - stored_bytes(), stored_bytes()));
@@ -128,15 +155,62 @@ std::optional<Place> Segment::find(PostingId id) const {
   return std::nullopt;
 }
 
-std::span<const Place> Segment::overriding_rows() const {
-  if (!overriding_.empty()) {
-    file_->mapping->read_ahead(bytes_of_all(overriding_));
+uint32_t Segment::seek(IdBound bound, RowKind kind, const RowOrder* order) const {
+  return sums_[kind] ? sums_[kind]->rank_of(bound) : Run::seek(bound, kind, order);
+}
+
+RowTally Segment::tally(IdSpan span, RowKind kind, const RowOrder* order) const {
+  return sums_[kind] ? sums_[kind]->tally(span) : Run::tally(span, kind, order);
+}
+
+void Segment::supersede(Place place) { supersede(HiddenRow::of(unchecked_row(place), place, word())); }
+
+void Segment::supersede(const HiddenRow& row) {
+  if (std::optional<RowSums>& sums = sums_[row.place().kind()]; sums && !superseded().contains(row.place())) {
+    sums->leave_out(row);
   }
-  if (static_cast<uint32_t>(hash64(bytes_of_all(overriding_))) != trailer_.overriding_checksum) {
+  Run::supersede(row.place());
+}
+
+bool Segment::settle_with(Segment& other) const {
+  for (const SettledSegment& listed : settled()) {
+    if (listed.file == other.file().number && listed.end == other.end()) {
+      for (const HiddenRow& row : hidden_in(listed)) {
+        other.supersede(row);
+      }
+      return !damaged();
+    }
+  }
+  return false;
+}
+
+template <Packed T>
+std::span<const T> Segment::checked(std::span<const T> values, uint32_t checksum) const {
+  constexpr size_t kPageBytes = 4096;
+  if (values.size_bytes() > kPageBytes) {
+    file_->mapping->read_ahead(bytes_of_all(values));
+  }
+  if (array_checksum(values) != checksum) {
     mark_damaged();
     return {};
   }
-  return overriding_;
+  return values;
+}
+
+std::span<const Place> Segment::overriding_rows() const {
+  return checked(overriding_, trailers_.main.overriding_checksum);
+}
+
+std::span<const SettledSegment> Segment::settled() const {
+  return trailers_.sums ? checked(settled_, trailers_.sums->settled_checksum) : settled_;
+}
+
+std::span<const HiddenRow> Segment::hidden_in(const SettledSegment& other) const {
+  const HiddenRow* first = hidden_;
+  for (const SettledSegment& earlier : std::span(settled_.data(), &other)) {
+    first += earlier.hidden_count;
+  }
+  return checked(std::span(first, other.hidden_count), other.hidden_checksum);
 }
 
 CellContents Segment::cell(Cell cell) const {
@@ -180,8 +254,16 @@ void Segment::verify() const {
   }
   verify_cells();
   overriding_rows();
+  for (const SettledSegment& other : settled()) {
+    hidden_in(other);
+  }
+  for (const std::optional<RowSums>& sums : sums_) {
+    if (sums) {
+      sums->verify();
+    }
+  }
   const auto intact = [](const FilterBlock& block) { return block.checksum == block.expected_checksum(); };
-  if (!std::ranges::all_of(filter_, intact) || !read_trailer(*file_, end_)) {
+  if (!std::ranges::all_of(filter_, intact) || !read_trailers(*file_, end_)) {
     mark_damaged();
   }
 }

@@ -25,10 +25,11 @@ struct MergePlan {
   // Runs that no longer grow.
   std::vector<Input> inputs;
   // The list's other segments.
-  std::vector<std::shared_ptr<const Run>> others;
-  // Tombstones that are this old at the running time `now` are left out, unless they still hide a row in `others`.
-  uint32_t tombstone_seconds = 0;
-  uint32_t now = 0;
+  std::vector<std::shared_ptr<const Segment>> others;
+  // Expired tombstones are left out, unless they still hide a row in `others`.
+  Expiry expiry;
+  // Whether to note which rows of `others` it hides. That spares a start the search, and costs room.
+  bool settles = true;
 
   uint64_t expected_bytes() const;
   bool has_damaged_input() const;
@@ -51,11 +52,20 @@ class SegmentBuilder {
     RowSet overriding;
   };
 
+  // What is known of one of the plan's other segments.
+  struct Other {
+    std::vector<HiddenRow> hidden;
+    // Only damage leaves a row current below a higher version.
+    bool has_higher_version = false;
+  };
+
   void start_rows(RowKind kind);
   void write_postings(std::string& out, size_t step_bytes);
   void write_tombstones(std::string& out, size_t step_bytes);
   void write_end(std::string& out);
-  bool cursor_row_overrides() const;
+  void write_settled(std::string& out, SumsTrailer& sums);
+  // Notes the rows that it hides, and so must be written.
+  bool cursor_row_overrides();
   void note_cursor_row(Place new_place, bool overrides);
 
   const MergePlan& plan_;
@@ -69,6 +79,8 @@ class SegmentBuilder {
   CellWriter cells_;
   std::vector<FilterBlock> filter_;
   std::vector<Place> overriding_;
+  std::vector<Other> others_;
+  ByRowKind<RowSums::Writer> sums_;
 };
 
 }  // namespace mosaic::storage

@@ -1,9 +1,12 @@
 // The layout of a segment, which docs/formats/store.md describes. In order: posting rows, tombstone rows, padding,
-// cells, the cell table, the image filter, overriding rows and the trailer.
+// cells, the cell table, the image filter, overriding rows, hidden rows, settled segments, the tables of sums and the
+// trailers.
 #pragma once
 
 #include <array>
+#include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 
 #include "storage/row.h"
@@ -31,7 +34,72 @@ struct [[gnu::packed]] SegmentTrailer {
   uint32_t last_tombstone_at = 0;
 };
 
-inline constexpr size_t kSealedTrailerBytes = sizeof(SegmentTrailer) + kSealBytes;
+// The rows of one kind fall into 2 ^ `depth` buckets, by the leading bits of their images' keys.
+struct [[gnu::packed]] RowSumsHead {
+  // Of all their hashes.
+  uint64_t sum = 0;
+  uint32_t depth = 0;
+
+  // The last bucket needs no entry.
+  uint64_t table_size() const { return (uint64_t{1} << depth) - 1; }
+};
+
+// Of all the rows in a bucket and in those before it.
+struct [[gnu::packed]] BucketEnd {
+  uint64_t sum = 0;
+  uint32_t rows = 0;
+  uint32_t checksum = 0;
+
+  uint32_t expected_checksum(uint64_t bucket) const {
+    return static_cast<uint32_t>(hash64(bytes_of(*this).substr(0, offsetof(BucketEnd, checksum)), bucket));
+  }
+};
+
+// A row of another segment that one of this segment's overrides, with all that it takes to supersede it unread.
+struct [[gnu::packed]] HiddenRow {
+  static HiddenRow of(const Row& row, Place place, dht::Key word) {
+    return {row.hash(word), std::bit_cast<uint32_t>(place),
+            static_cast<uint32_t>(static_cast<uint64_t>(row.image) >> 32)};
+  }
+  Place place() const { return std::bit_cast<Place>(uint32_t{place_bits}); }
+  dht::Key image_start() const { return dht::Key{uint64_t{image_bits} << 32}; }
+
+  uint64_t hash = 0;
+  uint32_t place_bits = 0;
+  // The leading ones.
+  uint32_t image_bits = 0;
+};
+
+// A segment that the list had when this one was planned. It hides none of this one's rows.
+struct SettledSegment {
+  FileNumber file = 0;
+  uint32_t end = 0;
+  // Its hidden rows follow those of the segment before it.
+  uint32_t hidden_count = 0;
+  uint32_t hidden_checksum = 0;
+};
+
+// Comes just before the trailer, under the same seal. Segments of store format 1 lack it, and the sections that it
+// counts.
+struct [[gnu::packed]] SumsTrailer {
+  RowSumsHead postings;
+  RowSumsHead tombstones;
+  uint32_t hidden_count = 0;
+  uint32_t settled_count = 0;
+  uint32_t settled_checksum = 0;
+};
+
+struct SegmentTrailers {
+  std::optional<SumsTrailer> sums;
+  SegmentTrailer main;
+
+  size_t sealed_bytes() const { return (sums ? sizeof(SumsTrailer) : 0) + sizeof main + kSealBytes; }
+};
+
+template <Packed T>
+uint32_t array_checksum(std::span<const T> values) {
+  return static_cast<uint32_t>(hash64(bytes_of_all(values)));
+}
 
 // The table has one for each cell, and one more to end the last.
 struct CellTableEntry {

@@ -13,7 +13,7 @@
 
 namespace mosaic::storage {
 
-inline constexpr uint32_t kStoreFormatVersion = 1;
+inline constexpr uint32_t kStoreFormatVersion = 2;
 inline constexpr size_t kFileHeaderBytes = 16;
 
 // In 64ths of the limit: where the peer asks for no more, where it takes no more, and where it cannot even catch

@@ -1,5 +1,7 @@
 #include "storage/value_file.h"
 
+#include <algorithm>
+
 #include "storage/sealed.h"
 
 namespace mosaic::storage {
@@ -9,8 +11,6 @@ namespace {
 constexpr size_t kSmallDraftBytes = size_t{64} * 1024;
 // A longer value is fetched from the disk in one request, and not page by page.
 constexpr size_t kLongValueBytes = 8192;
-// A key, a version, and the sizes in a dht::Batch, whose value here is the size of the entry's own.
-constexpr size_t kDirectoryEntryBytes = 8 + 8 + 4 + 4;
 
 uint64_t seed_of(dht::Key key, dht::Version version) {
   return static_cast<uint64_t>(key) + static_cast<uint64_t>(version);
@@ -21,51 +21,71 @@ std::optional<std::string_view> read_value(std::string_view values, dht::Key key
   return unseal(values.substr(extent.offset, extent.size + kSealBytes), seed_of(key, version));
 }
 
-}  // namespace
+class Copier {
+ public:
+  Copier(std::shared_ptr<ValueJoin> join, FileNumber number) : join_(std::move(join)), number_(number) {}
 
-std::string ValueFile::Draft::ending(FileNumber number) const {
-  std::string ending = directory.bytes();
-  seal(ending, 0, number);
-  append(ending, static_cast<uint32_t>(ending.size()));
-  return ending;
-}
+  bool operator()(std::string& out) {
+    if (copied_ == 0) {
+      // The parts of a record come to lie side by side, which suits both its readers and the directory.
+      std::ranges::sort(join_->values, {},
+                        [](const ValueJoin::Value& value) { return std::tie(value.key, value.name); });
+      for (const std::shared_ptr<const StoredFile>& input : join_->inputs) {
+        input->mapping->read_ahead(input->body);
+      }
+    }
+    if (copied_ == join_->values.size()) {
+      out += directory_.ending(number_);
+      return false;
+    }
+    ValueJoin::Value& value = join_->values[copied_++];
+    const ValueSlot slot = value.slot;
+    const StoredFile& input = **std::ranges::lower_bound(join_->inputs, FileNumber{slot.file}, {}, &StoredFile::number);
+    if (read_value(input.body, value.key, slot.version, slot.extent)) {
+      out.append(input.body.substr(slot.extent.offset, slot.extent.size + kSealBytes));
+      value.new_offset = std::exchange(size_, size_ + slot.extent.size + kSealBytes);
+      directory_.add({value.key, value.name, slot.version, {}}, slot.extent.size);
+    }
+    return true;
+  }
+
+ private:
+  std::shared_ptr<ValueJoin> join_;
+  FileNumber number_;
+  size_t copied_ = 0;
+  uint32_t size_ = 0;
+  ValueDirectory directory_;
+};
+
+}  // namespace
 
 ValueFile::ValueFile(FileNumber number, size_t expected_bytes)
     : number_(number), expected_bytes_(expected_bytes), draft_(std::make_shared<Draft>()) {}
 
 uint64_t ValueFile::entry_bytes(size_t name_size, size_t value_size) {
-  return kDirectoryEntryBytes + name_size + value_size + kSealBytes;
+  return dht::entry_bytes(name_size, value_size) + kSealBytes;
 }
 
 bool ValueFile::read_directory(const StoredFile& file, const DirectoryVisitor& visit) {
-  const size_t end = file.body.size() - std::min(file.body.size(), sizeof(uint32_t));
-  const size_t size = std::min<size_t>(ByteReader(file.body.substr(end)).read<uint32_t>(), end);
-  const std::string_view directory = file.body.substr(end - size, size);
-  file.mapping->read_ahead(directory);
-  const std::optional<std::string_view> bytes = unseal(directory, file.number);
-  if (!bytes) {
-    return false;
-  }
+  const size_t values_end = ValueDirectory::sealed_part_of(file).data() - file.body.data();
   uint32_t offset = 0;
-  for (dht::Batch::Iterator listed(*bytes); listed != dht::Batch::end(); ++listed) {
-    dht::Entry entry = *listed;
-    const ValueExtent extent{offset, ByteReader(std::exchange(entry.value, {})).read<uint32_t>()};
-    offset += extent.size + kSealBytes;
-    if (offset > end - size) {
-      return false;
+  return ValueDirectory::read(file, [&](const dht::Entry& entry, uint32_t size) {
+    const ValueExtent extent{std::exchange(offset, offset + size + kSealBytes), size};
+    if (offset <= values_end) {
+      visit(entry, extent);
     }
-    visit(entry, extent);
-  }
-  return true;
+    return offset <= values_end;
+  });
 }
 
-bool ValueFile::is_intact(const StoredFile& file) {
+bool ValueFile::verify(const StoredFile& file, std::vector<dht::Position>& damaged) {
   file.mapping->read_ahead(file.body);
-  bool values_intact = true;
   const bool directory_intact = read_directory(file, [&](const dht::Entry& entry, ValueExtent extent) {
-    values_intact = values_intact && read_value(file.body, entry.key, entry.version, extent);
+    if (!read_value(file.body, entry.key, entry.version, extent)) {
+      damaged.push_back({entry.key, std::string(entry.name)});
+    }
   });
-  return directory_intact && values_intact;
+  return directory_intact && damaged.empty();
 }
 
 ValueExtent ValueFile::add(const dht::Entry& entry) {
@@ -76,7 +96,7 @@ ValueExtent ValueFile::add(const dht::Entry& entry) {
   }
   values.append(entry.value);
   seal(values, extent.offset, seed_of(entry.key, entry.version));
-  draft_->directory.add({entry.key, entry.name, entry.version, bytes_of(uint32_t{extent.size})});
+  draft_->directory.add(entry, extent.size);
   return extent;
 }
 
@@ -90,6 +110,18 @@ std::optional<std::string_view> ValueFile::read(dht::Key key, dht::Version versi
 void ValueFile::adopt(std::shared_ptr<const StoredFile> stored) {
   stored_ = std::move(stored);
   draft_.reset();
+}
+
+uint64_t ValueJoin::expected_bytes() const {
+  uint64_t bytes = 0;
+  for (const Value& value : values) {
+    bytes += ValueFile::entry_bytes(value.name.size(), value.slot.extent.size);
+  }
+  return bytes;
+}
+
+std::function<bool(std::string&)> ValueJoin::copier(std::shared_ptr<ValueJoin> join, FileNumber number) {
+  return Copier(std::move(join), number);
 }
 
 }  // namespace mosaic::storage

@@ -6,20 +6,15 @@ namespace mosaic::storage {
 namespace {
 
 constexpr size_t kMaxMeasuredRanges = 256;
-// A file is emptied once one part in this many is superseded or dropped.
-constexpr uint64_t kWasteShare = 5;
-// Files below this share of the usual size are small, and so is waste.
-constexpr uint64_t kSmallShare = 16;
-constexpr size_t kMaxSmallFiles = 8;
-// One call of `move_out_some` takes a fraction of a millisecond: passing an entry counts as copying 32 bytes.
-constexpr uint64_t kMoveStepBytes = uint64_t{256} * 1024;
-constexpr uint64_t kPassedEntryBytes = 32;
+// One call of `list_some` takes a fraction of a millisecond.
+constexpr size_t kPassedAtOnce = 8192;
 
 }  // namespace
 
 size_t ValueTable::load(const Manifest& manifest) {
   dropped_ = manifest.dropped;
   size_t unreadable = 0;
+  std::map<Kind, NameIndex::Loader> loaders;
   for (const FileNumber number : manifest.value_files) {
     std::shared_ptr<const StoredFile> stored = store_files_.open(number, FileKind::values);
     if (!stored) {
@@ -28,18 +23,18 @@ size_t ValueTable::load(const Manifest& manifest) {
     }
     File& file = files_.emplace(number, File{ValueFile(stored)}).first->second;
     file.suspect = !ValueFile::read_directory(*stored, [&](const dht::Entry& entry, ValueExtent extent) {
+      file.all_bytes += ValueFile::entry_bytes(entry.name.size(), extent.size);
       const auto covers = [&](const DroppedRange& dropped) {
         return number < dropped.before_file && dropped.first <= entry.key && entry.key <= dropped.last;
       };
       if (std::ranges::none_of(dropped_, covers)) {
-        // In a tie the later copy wins, since it may be the repair of a damaged one.
-        if (const NameIndex::Position position = find_or_add(entry.key, entry.name);
-            position.slot().version <= entry.version) {
-          assign(position, {entry.version, number, extent});
-        }
+        loaders[kind_of(entry.name)].add({entry.key, entry.name}, {entry.version, number, extent});
       }
     });
     unreadable += file.suspect ? 1 : 0;
+  }
+  for (auto& [kind, loader] : loaders) {
+    indexes_[kind] = std::move(loader).finish([this](NameIndex::Name name, ValueSlot slot) { tally(name, slot, 1); });
   }
   return unreadable;
 }
@@ -88,6 +83,7 @@ void ValueTable::drop(dht::Range range) {
     index.erase(range);
   }
   growing_ = nullptr;
+  ++drops_;
   std::erase_if(dropped_, [&](const DroppedRange& old) {
     const bool applies_to_no_file = files_.empty() || old.before_file <= files_.begin()->first;
     return applies_to_no_file || (range.contains(old.first) && range.contains(old.last));
@@ -130,26 +126,32 @@ bool ValueTable::scan(const Scan& scan, const dht::Store::Visitor& visit) {
 ValueTable::Walk::Walk(ValueTable& table, dht::Key key, std::string_view name) : table_(table) {
   for (const auto& [kind, index] : table.indexes_) {
     if (const NameIndex::Position position = index.lower_bound({key, name}); !position.at_end()) {
-      positions_.push_back(position);
+      next_.push_back({position.name(), position});
     }
   }
+  std::ranges::sort(next_, std::greater(), &Next::name);
 }
 
 bool ValueTable::Walk::visit_before(NameIndex::Name end, const dht::Store::Visitor& visit) {
-  while (!positions_.empty()) {
-    const auto next = std::ranges::min_element(positions_, {}, &NameIndex::Position::name);
-    if (next->name() >= end) {
-      break;
-    }
-    if (const std::optional<dht::Entry> entry = table_.read(*next); entry && !visit(*entry)) {
-      return false;
-    }
-    next->advance();
-    if (next->at_end()) {
-      positions_.erase(next);
-    }
+  return advance_to(end, [&](const Next& next) {
+    const std::optional<dht::Entry> entry = table_.read(next.position);
+    return !entry || visit(*entry);
+  });
+}
+
+void ValueTable::Walk::advance() {
+  Next next = next_.back();
+  next.position.advance();
+  if (next.position.at_end()) {
+    next_.pop_back();
+    return;
   }
-  return true;
+  next.name = next.position.name();
+  auto place = std::prev(next_.end());
+  for (; place != next_.begin() && std::prev(place)->name < next.name; --place) {
+    *place = *std::prev(place);
+  }
+  *place = next;
 }
 
 uint64_t ValueTable::bytes_in(dht::Range range) const {
@@ -174,7 +176,7 @@ ValueTable::Frozen ValueTable::freeze() {
   growing_ = nullptr;
   Frozen frozen;
   for (const auto& [number, file] : files_) {
-    if (file.live_bytes == 0) {
+    if (file.live_bytes == 0 && number != joined_) {
       frozen.emptied.push_back(number);
     } else if (!file.file.stored()) {
       frozen.drafts.push_back(file.file);
@@ -192,72 +194,54 @@ void ValueTable::finish_freeze(const Frozen& frozen, std::span<const std::shared
   }
 }
 
-bool ValueTable::has_waste() const {
-  uint64_t waste = 0;
+std::vector<ValueTable::FileUse> ValueTable::stored_files() const {
+  std::vector<FileUse> uses;
   for (const auto& [number, file] : files_) {
-    if (file.suspect) {
-      return true;
-    }
-    if (is_wasteful(file, false)) {
-      waste += file.file.stored()->body.size() - file.live_bytes;
+    if (file.file.stored()) {
+      uses.push_back({file.file.stored(), file.all_bytes, file.live_bytes, file.live_entries, file.suspect});
     }
   }
-  return waste > file_bytes_ / kSmallShare;
+  return uses;
 }
 
-bool ValueTable::choose_files_to_empty() {
-  const bool many_small = has_many_small_files();
-  std::vector<File*> wasteful;
-  for (auto& [number, file] : files_) {
-    if (is_wasteful(file, many_small)) {
-      wasteful.push_back(&file);
-    }
-  }
-  std::ranges::sort(wasteful, {}, [](const File* file) { return std::pair(file->live_bytes, file->file.number()); });
-  uint64_t bytes = 0;
-  for (File* file : wasteful) {
-    file->being_emptied = bytes == 0 || bytes + file->live_bytes <= file_bytes_;
-    bytes += file->live_bytes;
-  }
-  return bytes > 0;
-}
-
-std::optional<ValueTable::Cursor> ValueTable::move_out_some(const Cursor& from) {
-  std::vector<FileNumber> chosen;
-  for (const auto& [number, file] : files_) {
-    if (file.being_emptied && file.live_bytes > 0) {
-      chosen.push_back(number);
-    }
-  }
-  uint64_t work = 0;
-  for (auto indexed = indexes_.lower_bound(from.kind); !chosen.empty() && indexed != indexes_.end(); ++indexed) {
+std::optional<ValueTable::Cursor> ValueTable::list_some(const Cursor& from, ValueJoin& join) const {
+  size_t passed = 0;
+  for (auto indexed = indexes_.lower_bound(from.kind); indexed != indexes_.end(); ++indexed) {
     const auto& [kind, index] = *indexed;
     auto position = index.lower_bound(kind == from.kind ? NameIndex::Name{from.key, from.name} : NameIndex::Name{});
     for (; !position.at_end(); position.advance()) {
-      if (work >= kMoveStepBytes) {
-        return Cursor{kind, position.name().first, std::string(position.name().second)};
+      const auto [key, name] = position.name();
+      if (++passed > kPassedAtOnce) {
+        return Cursor{kind, key, std::string(name)};
       }
-      work += kPassedEntryBytes;
-      if (!std::ranges::binary_search(chosen, FileNumber{position.slot().file})) {
-        continue;
-      }
-      if (const std::optional<dht::Entry> entry = read(position)) {
-        store(position, *entry);
-        work += entry->value.size();
+      if (std::ranges::binary_search(join.inputs, FileNumber{position.slot().file}, {}, &StoredFile::number)) {
+        join.values.push_back({key, std::string(name), position.slot()});
       }
     }
   }
   return std::nullopt;
 }
 
-std::vector<std::weak_ptr<const StoredFile>> ValueTable::stored_files() const {
-  std::vector<std::weak_ptr<const StoredFile>> stored;
-  for (const auto& [number, file] : files_) {
-    if (file.file.stored()) {
-      stored.push_back(file.file.stored());
-    }
+void ValueTable::add_file(const std::shared_ptr<const StoredFile>& joined, uint64_t all_bytes) {
+  files_.emplace(joined->number, File{ValueFile(joined), all_bytes});
+  joined_ = joined->number;
+}
+
+void ValueTable::move(const ValueJoin::Value& value) {
+  const std::optional<NameIndex::Position> position = find(value.key, value.name);
+  if (!position || position->slot().file != value.slot.file) {
+    return;
   }
-  return stored;
+  if (value.new_offset) {
+    assign(*position, {value.slot.version, joined_, {*value.new_offset, value.slot.extent.size}});
+  } else {
+    read(*position);
+  }
+}
+
+void ValueTable::forget_emptied_files() {
+  joined_ = 0;
+  std::erase_if(files_, [](const auto& file) { return file.second.file.stored() && file.second.live_bytes == 0; });
 }
 
 void ValueTable::suspect(FileNumber number) {
@@ -286,21 +270,24 @@ NameIndex::Position ValueTable::find_or_add(dht::Key key, std::string_view name)
 }
 
 void ValueTable::assign(NameIndex::Position position, ValueSlot slot) {
-  const auto [key, name] = position.name();
-  const auto tally = [&](ValueSlot counted, int sign) {
-    if (counted.file == 0) {
-      return;
-    }
-    const uint64_t bytes = sign * ValueFile::entry_bytes(name.size(), counted.extent.size);
-    files_.at(FileNumber{counted.file}).live_bytes += bytes;
-    counts_[kind_of(name)] += counted.extent.size > 0 ? sign : 0;
-    for (auto& [range, total] : measured_) {
-      total += range.contains(key) ? bytes : 0;
-    }
-  };
-  tally(position.slot(), -1);
-  tally(slot, 1);
-  indexes_.at(kind_of(name)).set(position, slot);
+  const NameIndex::Name name = position.name();
+  tally(name, position.slot(), -1);
+  tally(name, slot, 1);
+  indexes_.at(kind_of(name.second)).set(position, slot);
+}
+
+void ValueTable::tally(NameIndex::Name name, ValueSlot slot, int sign) {
+  if (slot.file == 0) {
+    return;
+  }
+  const uint64_t bytes = sign * ValueFile::entry_bytes(name.second.size(), slot.extent.size);
+  File& file = files_.at(FileNumber{slot.file});
+  file.live_bytes += bytes;
+  file.live_entries += sign;
+  counts_[kind_of(name.second)] += slot.extent.size > 0 ? sign : 0;
+  for (auto& [range, total] : measured_) {
+    total += range.contains(name.first) ? bytes : 0;
+  }
 }
 
 void ValueTable::store(NameIndex::Position position, const dht::Entry& entry) {
@@ -308,6 +295,7 @@ void ValueTable::store(NameIndex::Position position, const dht::Entry& entry) {
     const FileNumber number = store_files_.take_number();
     growing_ = &files_.emplace(number, File{ValueFile(number, 2 * file_bytes_)}).first->second;
   }
+  growing_->all_bytes += ValueFile::entry_bytes(entry.name.size(), entry.value.size());
   assign(position, {entry.version, growing_->file.number(), growing_->file.add(entry)});
 }
 
@@ -325,24 +313,6 @@ std::optional<dht::Entry> ValueTable::read(NameIndex::Position position) {
   assign(position, {});
   on_loss_(key);
   return std::nullopt;
-}
-
-bool ValueTable::is_wasteful(const File& file, bool many_small) const {
-  if (!file.file.stored()) {
-    return false;
-  }
-  const uint64_t size = file.file.stored()->body.size();
-  // The file's ending is not counted as live, and emptying the file would not save it.
-  const uint64_t needed = file.live_bytes + ValueFile::entry_bytes(0, 0);
-  return file.suspect || needed < size - (size / kWasteShare) || (many_small && size < file_bytes_ / kSmallShare);
-}
-
-bool ValueTable::has_many_small_files() const {
-  const auto is_small = [&](const auto& numbered) {
-    const std::shared_ptr<const StoredFile>& stored = numbered.second.file.stored();
-    return stored && stored->body.size() < file_bytes_ / kSmallShare;
-  };
-  return std::cmp_greater(std::ranges::count_if(files_, is_small), kMaxSmallFiles);
 }
 
 }  // namespace mosaic::storage

@@ -36,7 +36,17 @@ class ValueTable {
     std::vector<FileNumber> emptied;
   };
 
-  // Where `move_out_some` goes on.
+  struct FileUse {
+    std::shared_ptr<const StoredFile> file;
+    // By `ValueFile::entry_bytes`.
+    uint64_t all_bytes = 0;
+    uint64_t live_bytes = 0;
+    uint64_t live_entries = 0;
+    // It has shown damage.
+    bool suspect = false;
+  };
+
+  // Where `list_some` goes on.
   struct Cursor {
     Kind kind = 0;
     dht::Key key{};
@@ -49,11 +59,36 @@ class ValueTable {
     Walk(ValueTable& table, dht::Key key, std::string_view name);
     // False if the visitor stopped it.
     bool visit_before(NameIndex::Name end, const dht::Store::Visitor& visit);
+    // The same without reading values. `visit` takes a name and its slot.
+    template <typename Visit>
+    bool visit_names_before(NameIndex::Name end, Visit visit) {
+      return advance_to(end, [&](const Next& next) {
+        const ValueSlot slot = next.position.slot();
+        return slot.file == 0 || visit(next.name, slot);
+      });
+    }
 
    private:
+    struct Next {
+      NameIndex::Name name;
+      NameIndex::Position position;
+    };
+
+    template <typename Visit>
+    bool advance_to(NameIndex::Name end, Visit visit) {
+      while (!next_.empty() && next_.back().name < end) {
+        if (!visit(next_.back())) {
+          return false;
+        }
+        advance();
+      }
+      return true;
+    }
+    void advance();
+
     ValueTable& table_;
-    // One for each kind that has more entries.
-    std::vector<NameIndex::Position> positions_;
+    // One for each kind that has more entries, with the least last.
+    std::vector<Next> next_;
   };
 
   // `on_loss` hears of each entry that turns out to be damaged, which from then on is not stored.
@@ -82,22 +117,27 @@ class ValueTable {
   // The drafts are on the disk, in the same order.
   void finish_freeze(const Frozen& frozen, std::span<const std::shared_ptr<const StoredFile>> stored);
 
-  // Whether enough is to be gained from emptying files to make a checkpoint worth its cost.
-  bool has_waste() const;
-  // Chooses wasteful files to empty, whose entries fill about one file. False if none of them has entries.
-  bool choose_files_to_empty();
-  // Copies some entries of the chosen files to the current draft. Nothing once all have been.
-  std::optional<Cursor> move_out_some(const Cursor& from);
-  std::vector<std::weak_ptr<const StoredFile>> stored_files() const;
+  // For joining files. In order of number.
+  std::vector<FileUse> stored_files() const;
+  // Adds some of the live entries of the join's inputs to it. Nothing once all have been.
+  std::optional<Cursor> list_some(const Cursor& from, ValueJoin& join) const;
+  // How often entries have been dropped.
+  uint64_t drops() const { return drops_; }
+  // Entries move to it until `forget_emptied_files`.
+  void add_file(const std::shared_ptr<const StoredFile>& joined, uint64_t all_bytes);
+  // Unless the entry has changed since it was listed. If it was not copied, this finds it lost.
+  void move(const ValueJoin::Value& value);
+  void forget_emptied_files();
   // Has the file emptied soon, which finds out what is lost.
   void suspect(FileNumber number);
 
  private:
   struct File {
     ValueFile file;
+    uint64_t all_bytes = 0;
     uint64_t live_bytes = 0;
+    uint64_t live_entries = 0;
     bool suspect = false;
-    bool being_emptied = false;
   };
 
   // Null if the kind has never had an entry.
@@ -105,12 +145,12 @@ class ValueTable {
   std::optional<NameIndex::Position> find(dht::Key key, std::string_view name) const;
   NameIndex::Position find_or_add(dht::Key key, std::string_view name);
   void assign(NameIndex::Position position, ValueSlot slot);
+  // Adds the entry to the counts, or with a `sign` of -1 takes it out.
+  void tally(NameIndex::Name name, ValueSlot slot, int sign);
   void store(NameIndex::Position position, const dht::Entry& entry);
   std::optional<dht::Entry> read(NameIndex::Position position);
   template <typename Visit>
   void for_each_in(dht::Range range, Visit visit) const;
-  bool is_wasteful(const File& file, bool many_small) const;
-  bool has_many_small_files() const;
 
   StoreFiles& store_files_;
   uint64_t file_bytes_;
@@ -121,6 +161,8 @@ class ValueTable {
   std::map<FileNumber, File> files_;
   File* growing_ = nullptr;
   std::vector<DroppedRange> dropped_;
+  uint64_t drops_ = 0;
+  FileNumber joined_ = 0;
   // The ranges that `bytes_in` has been asked about, kept up to date from then on.
   mutable std::vector<std::pair<dht::Range, uint64_t>> measured_;
 };

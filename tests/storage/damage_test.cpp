@@ -2,7 +2,7 @@
 
 #include "storage/store_files.h"
 #include "tests/open_bug.h"
-#include "tests/storage/store_rig.h"
+#include "tests/storage/digests.h"
 
 namespace mosaic::storage::testing {
 namespace {
@@ -321,6 +321,12 @@ TEST(StoreDamage, NoChangedBytesGiveAWrongAnswerInSilence) {
       rig.losses.clear();
       // Damage to a log's last frame cannot be told from a torn write.
       const bool whole = rig.store->totals().damage_found == 0 && !(name.ends_with(".log") && back < 100);
+      for (dht::Digest digest{.next = kEverything.from}; digest.next;) {
+        const dht::Position from = *digest.next;
+        digest = rig.store->digest({from, kEverything.until}, 4000);
+        const Sums right = sums_of(rig.model, {from, digest.next.value_or(kEverything.until)});
+        ASSERT_TRUE(sums_of(digest) == right || !whole || !rig.losses.empty());
+      }
       for (const Posting& posting : postings) {
         const Nearest nearest = rig.store->look_up({.word = kWord, .code = posting.value->code, .wanted_hits = 1});
         const bool right =
@@ -338,6 +344,8 @@ TEST(StoreDamage, NoChangedBytesGiveAWrongAnswerInSilence) {
       for (const auto& [place, stored] : found) {
         ASSERT_TRUE(stored == rig.model.at(place) || stored.first < rig.model.at(place).first);
       }
+      // What a read has found lost no longer counts, so that the other holders supply it.
+      ASSERT_TRUE(sums_of(whole_digest(*rig.store)) == sums_of(found));
       late_losses[name.substr(name.find('.'))] += rig.losses.empty() ? 0 : 1;
       rig.crash();
     }
@@ -367,6 +375,70 @@ TEST(StoreDamage, TheScrubFindsWhatNobodyReadsAndARefillRepairsIt) {
     EXPECT_TRUE(rig.contents() == rig.model);
     EXPECT_EQ(rig.losses.size(), 1);
   }
+}
+
+TEST(StoreDamage, NeitherRestartsNorTheCalendarPutTheScrubOff) {
+  for (const Duration calendar_error : {Duration(0h), Duration(-10'000h), Duration(10'000h)}) {
+    StoreRig rig;
+    fill(rig);
+    rig.crash();
+    rig.host.disk().damage(rig.files(".postings").at(0), kFileHeaderBytes + 50);
+    rig.host.clock().set_calendar_error(calendar_error);
+    for (int hour = 0; hour < 40 && rig.losses.empty(); ++hour) {
+      rig.open();
+      rig.world.run_for(1h);
+      rig.cut_power();
+    }
+    EXPECT_EQ(rig.losses.size(), 1);
+  }
+}
+
+// A pass reads 8 MB a second, so this one needs several runs.
+TEST(StoreDamage, AScrubGoesOnWhereAStopLeftIt) {
+  StoreRig rig(1, {.min_free_bytes = 0, .log_file_bytes = uint64_t{256} * 1024});
+  for (uint64_t key = 0; key < 400; ++key) {
+    rig.save(batch_of(dht::Key{key}, "r", 1, std::string(100'000, 'r')));
+  }
+  rig.settle();
+  rig.crash();
+  rig.host.disk().damage(rig.files(".values").back(), kFileHeaderBytes + 50);
+  rig.world.run_for(40h);
+  int runs = 0;
+  for (; runs < 10 && rig.losses.empty(); ++runs) {
+    rig.open();
+    rig.world.run_for(1min + 1s);
+    rig.world.run(rig.store->close(kRun));
+    rig.crash();
+  }
+  EXPECT_GT(runs, 2);
+  EXPECT_EQ(rig.losses.size(), 1);
+}
+
+TEST(StoreDamage, TheScrubNeedsNoRoomToReportALoss) {
+  for (const std::string_view extension : {".postings", ".values"}) {
+    StoreRig rig;
+    fill(rig);
+    rig.crash();
+    rig.host.disk().damage(rig.files(extension).at(0), kFileHeaderBytes + 50);
+    rig.open();
+    rig.settle();
+    rig.host.disk().set_capacity(0);
+    EXPECT_TRUE(rig.world.run_until([&] { return !rig.losses.empty(); }, 40h));
+  }
+}
+
+TEST(StoreDamage, OneLossSetsOffASearchForOthers) {
+  StoreRig rig;
+  fill(rig);
+  rig.crash();
+  rig.host.disk().damage(rig.files(".postings").at(0), kFileHeaderBytes + 50);
+  rig.host.disk().damage(rig.files(".values").at(0), kFileHeaderBytes + 50);
+  rig.open();
+  rig.world.run_for(1h);
+  ASSERT_TRUE(rig.losses.empty());
+  ASSERT_FALSE(rig.store->get(dht::Key{0}, "r"));
+  rig.world.run_for(2min);
+  EXPECT_EQ(rig.losses.size(), 2);
 }
 
 size_t rows_missing(StoreRig& rig) {

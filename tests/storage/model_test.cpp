@@ -3,7 +3,7 @@
 #include <set>
 
 #include "runtime/hash.h"
-#include "tests/storage/store_rig.h"
+#include "tests/storage/digests.h"
 
 namespace mosaic::storage::testing {
 namespace {
@@ -100,6 +100,16 @@ void expect_reads_match(StoreRig& rig, Workload& workload) {
     const dht::Key last = std::max(key, workload.key());
     EXPECT_TRUE(rig.contents(key, name, last) ==
                 Model(rig.model.lower_bound({key, name}), rig.model.lower_bound({last, "\xff"})));
+
+    dht::Stretch stretch{{key, name}, {last, workload.name()}};
+    stretch.until.name.resize(rig.draw(14));
+    stretch.until = std::max(stretch.from, stretch.until);
+    expect_digests_match(*rig.store, rig.model, stretch, uint64_t{1} << rig.draw(20));
+    Model deletions;
+    rig.store->scan_deletions(stretch, [&](const dht::Entry& entry) {
+      return deletions.try_emplace({entry.key, std::string(entry.name)}, entry.version, entry.value).second;
+    });
+    EXPECT_TRUE(sums_of(deletions) == Sums{.deletions = sums_of(rig.model, stretch).deletions});
   }
 }
 
@@ -124,6 +134,7 @@ TEST_P(StoreModel, MatchesAMapThroughDropsAndRestarts) {
       rig.cut_power();
       rig.open();
       ASSERT_TRUE(rig.contents() == rig.model);
+      expect_digests_match(*rig.store, rig.model, kEverything, 20'000);
     }
     if (rig.draw(40) == 0) {
       expect_lists_match(rig);
@@ -170,6 +181,7 @@ TEST_P(StoreModel, KeepsWhatItAcknowledgedThroughPowerCutsAndDiskFailures) {
     rig.open();
     unacknowledged = {};
     const Model found = rig.contents();
+    expect_digests_match(*rig.store, found, kEverything, 20'000);
     for (const auto& [place, stored] : found) {
       ASSERT_TRUE(written.contains({place.first, place.second, stored.first, stored.second}));
     }

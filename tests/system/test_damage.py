@@ -2,6 +2,7 @@
 
 import random
 import time
+from functools import partial
 
 import pytest
 
@@ -10,6 +11,7 @@ from local_network import wait_for
 from .images import descriptors, features, one_changed
 from .marks import require, takes_minutes
 from .peers import ranges, settle, sure
+from .timing import each
 
 
 def flip_bit(peer, files, text, offset):
@@ -58,11 +60,15 @@ def test_a_flipped_bit_in_another_posting_at_each_holder_loses_nothing(site):
     time.sleep(4)
     for number, peer in enumerate(peers):
         flip_bit(peer, "*.postings", key_of(ids[number]), 30)
-    # An ordinary restart, whose comparison reads the lists.
     peers[0].stop()
     peers[0].start()
+    settle(peers)
+    # An audit reads an image's postings at every holder, so all four meet their damage at once.
+    each(lambda number: peers[1].get(ids[number], "/audit"), range(len(peers)))
     time.sleep(25)
     settle(peers)
+    assert all(b"\nmosaic_disk_damage_total 0\n" not in peer.call("GET", "/metrics").body for peer in peers)
+    assert [sure(partial(peers[1].get, ids[number], "/audit"))["min_copies"] for number in range(4)] == [4] * 4
     assert peers[1].sure_tally(ids, lambda number: one_changed(descriptors(number, 300))) == {"found": 200}
 
 

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <deque>
+#include <list>
 
 #include "dht/common_wire.h"
+#include "dht/replication/piece.h"
 #include "dht/replication/stretch.h"
 #include "dht/replication/supplier.h"
 
@@ -16,8 +18,6 @@ constexpr size_t kLongestOutline = 256;
 constexpr size_t kFirstOutline = 16;
 // Nothing waits for a comparison between serving holders, so it reads in short bursts.
 constexpr size_t kOutlineOfAComparison = 4;
-// How far a pull goes on beyond a page that is overdue.
-constexpr size_t kMostBegun = 2048;
 constexpr size_t kOwnBytesAtOnce = size_t{512} * 1024;
 constexpr size_t kBytesBetweenSyncs = size_t{4} << 20;
 constexpr Duration kPageTimeout = 4s;
@@ -35,40 +35,29 @@ class Difference::Pull {
     std::ranges::transform(sources, std::back_inserter(sources_), [](transport::Contact one) { return Source{one}; });
   }
 
-  Task<std::optional<DiskRead>> run(wire::Position* cursor) {
-    // A small range needs no outline.
-    Piece whole{{config_.range, *cursor}};
-    if (!co_await fetch_page(&sources_.front(), &whole, read(whole), kMaxPageBytes, nullptr)) {
+  Task<std::optional<DiskRead>> run(Position* cursor) {
+    if (!co_await begin({*cursor, Position::after(config_.range.last())})) {
       co_return std::nullopt;
     }
-    *cursor = whole.stretch.from;
-    unoutlined_ = whole.is_done ? std::nullopt : std::optional(*cursor);
-    while (unoutlined_ || !pieces_.empty()) {
+    while (!pieces_.empty()) {
+      *cursor = pieces_.front().stretch.from;
       const Replica* replica = owner_.admitted_in(config_);
       if (replica == nullptr || first_source() == nullptr) {
         co_return std::nullopt;
       }
       co_await step(replica->is_whole() ? kOutlineOfAComparison : kLongestOutline);
-      for (; !pieces_.empty() && pieces_.front().is_done; pieces_.pop_front()) {
-        *cursor = pieces_.front().stretch.until.value_or(*cursor);
-      }
     }
     co_return DiskRead{sources_.front().run.value_or(PeerInfo{}), is_intact_};
   }
 
  private:
+  using Pieces = std::list<Piece>;
+
   struct Source {
     transport::Contact contact;
     // It must be the same throughout, or half of a disk could pass for all of it.
     std::optional<PeerInfo> run = std::nullopt;
     bool has_failed = false;
-  };
-  struct Piece {
-    // What is left of it.
-    Stretch stretch;
-    // Of a source's entries in all of it.
-    std::optional<uint64_t> digest = std::nullopt;
-    bool is_done = false;
   };
 
   Source* first_source() {
@@ -89,25 +78,39 @@ class Difference::Pull {
 
   PageWindow& window_of(const Source& source) { return owner_.windows_[source.contact.address]; }
 
+  // False if the first source fails.
+  Task<bool> begin(Stretch all) {
+    Source* source = &sources_.front();
+    const auto whole = pieces_.insert(pieces_.end(), {.stretch = std::move(all)});
+    if (context_.store.digest(whole->stretch, kOutlinedBytes).next) {
+      whole->stretch_bytes = Piece::kCoarsestBytes;
+      co_await outline(source, whole, outline_length_);
+    } else if (co_await fetch_page(source, &*whole, kMaxPageBytes, nullptr)) {
+      // A small range needs no outline.
+      pieces_.clear();
+    } else {
+      to_outline_.push_back(whole);
+    }
+    co_return !source->has_failed;
+  }
+
   // Begins one more piece, or waits for a reason to try again.
   Task<> step(size_t longest_outline) {
     outline_length_ = std::min(outline_length_, longest_outline);
-    if (unoutlined_ && outlining_.size() == 0 && waiting_.size() <= outline_length_ && pieces_.size() < kMostBegun) {
-      outlining_.spawn(outline(first_source(), *unoutlined_));
+    while (!to_outline_.empty() && stretches_asked_ + to_fetch_.size() < outline_length_) {
+      const Pieces::iterator piece = to_outline_.front();
+      to_outline_.pop_front();
+      outlining_.spawn(outline(first_source(), piece, std::min<size_t>(outline_length_, piece->most_stretches())));
     }
     Source* source = soonest_free();
-    if (const Time free_at = waiting_.empty() ? Time::max() : window_of(*source).free_at(); free_at > context_.now()) {
+    if (const Time free_at = to_fetch_.empty() ? Time::max() : window_of(*source).free_at(); free_at > context_.now()) {
       co_await owner_.any_answer(free_at);
       co_return;
     }
-    Piece* piece = waiting_.front();
-    waiting_.pop_front();
-    Summary own = read(*piece);
-    piece->is_done = !own.next && own.digest == piece->digest;
-    if (!piece->is_done) {
-      fetching_.spawn(fetch(source, piece, std::move(own)));
-    }
-    co_await Sleep(context_.clock(), std::max<Duration>(rest_until_ - context_.now(), 0s));
+    const Pieces::iterator piece = to_fetch_.front();
+    to_fetch_.pop_front();
+    fetching_.spawn(fetch(source, piece));
+    co_await rest();
     // Syncing as we go keeps the store's memory, and the next writer's sync, small.
     if (unsynced_bytes_ >= kBytesBetweenSyncs) {
       unsynced_bytes_ = 0;
@@ -118,29 +121,58 @@ class Difference::Pull {
     }
   }
 
-  Summary read(const Piece& piece) {
-    Summary own = summarize(context_.store, piece.stretch, kOwnBytesAtOnce);
-    rest_until_ = owner_.pay_for_reading(config_, own.bytes);
-    return own;
+  Sleep rest() { return {context_.clock(), std::max<Duration>(rest_until_ - context_.now(), 0s)}; }
+  void pay_for_reading(size_t bytes) { rest_until_ = std::max(rest_until_, owner_.pay_for_reading(config_, bytes)); }
+
+  Task<Digest> own_digest(Stretch stretch) {
+    Digest own{.next = stretch.from};
+    while (own.next) {
+      Digest more = context_.store.digest({*own.next, stretch.until}, Store::kAnyBytes);
+      pay_for_reading(more.bytes_read);
+      own.add(std::move(more));
+      co_await rest();
+    }
+    co_return own;
   }
 
-  Task<> outline(Source* source, wire::Position from) {
-    wire::DifferenceRequest request;
-    *request.mutable_from() = from;
-    request.set_stretches(outline_length_);
+  // Replaces the start of the piece by the parts of it that differ.
+  Task<> outline(Source* source, Pieces::iterator piece, size_t stretches) {
+    wire::DifferenceRequest request = request_for(piece->stretch, config_.range);
+    request.set_stretches(stretches);
+    request.set_stretch_bytes(piece->stretch_bytes);
+    stretches_asked_ += stretches;
     const std::optional<wire::DifferenceReply> reply = co_await ask(source, std::move(request), nullptr);
     source->has_failed |= !reply || reply->outline().empty();
-    for (int place = 0; reply && place < reply->outline_size(); ++place) {
-      const wire::DifferenceReply::Stretch& told = reply->outline(place);
-      unoutlined_ = told.has_until() ? std::optional(told.until()) : std::nullopt;
-      pieces_.push_back({{config_.range, std::exchange(from, told.until()), unoutlined_}, told.digest()});
-      waiting_.push_back(&pieces_.back());
+    std::optional<Position> from = piece->stretch.from;
+    Pieces parts;
+    for (int place = 0; reply && from && place < reply->outline_size(); ++place) {
+      const Digest told = from_wire(reply->outline(place));
+      const Stretch outlined{*std::exchange(from, told.next), told.next.value_or(piece->stretch.until)};
+      const Digest own = co_await own_digest(outlined);
+      if (const std::optional<Piece> part = piece->part(outlined, told, own);
+          part && (parts.empty() || !parts.back().absorb(*part))) {
+        parts.push_back(*part);
+      }
     }
-    outline_length_ *= 2;
+    // The parts come before the rest of the piece, so that the cursor moves and few pieces wait.
+    std::vector<Pieces::iterator> unoutlined;
+    for (auto part = parts.begin(); part != parts.end(); ++part) {
+      part->need == Piece::Need::outline ? unoutlined.push_back(part) : to_fetch_.push_back(part);
+    }
+    pieces_.splice(piece, parts);
+    if (from) {
+      piece->stretch.from = *from;
+      unoutlined.push_back(piece);
+    } else {
+      pieces_.erase(piece);
+    }
+    to_outline_.insert(to_outline_.begin(), unoutlined.begin(), unoutlined.end());
+    stretches_asked_ -= stretches;
+    outline_length_ = std::min(2 * outline_length_, kLongestOutline);
     owner_.wake_pulls();
   }
 
-  Task<> fetch(Source* source, Piece* piece, Summary own) {
+  Task<> fetch(Source* source, Pieces::iterator piece) {
     const size_t bytes = window_of(*source).begin(context_.now());
     // The pull may end at any wait.
     const auto end = [owner = &owner_, bytes](PageWindow* used) {
@@ -148,29 +180,30 @@ class Difference::Pull {
       owner->wake_pulls();
     };
     const std::unique_ptr<PageWindow, decltype(end)> window(&window_of(*source), end);
-    piece->digest.reset();
-    co_await fetch_page(source, piece, std::move(own), bytes, window.get());
-    if (!piece->is_done) {
-      waiting_.push_front(piece);
+    if (co_await fetch_page(source, &*piece, bytes, window.get())) {
+      pieces_.erase(piece);
+    } else {
+      to_fetch_.push_front(piece);
     }
   }
 
-  Task<bool> fetch_page(Source* source, Piece* piece, Summary own, size_t bytes, PageWindow* window) {
-    wire::DifferenceRequest request;
-    *request.mutable_from() = piece->stretch.from;
-    if (const std::optional<wire::Position>& until = own.next ? own.next : piece->stretch.until) {
-      *request.mutable_until() = *until;
-    }
+  // True if nothing is left of the piece.
+  Task<bool> fetch_page(Source* source, Piece* piece, size_t bytes, PageWindow* window) {
+    const bool only_deletions = piece->need == Piece::Need::deletions;
+    Summary own = summarize(context_.store, piece->stretch, only_deletions, kOwnBytesAtOnce);
+    pay_for_reading(own.bytes);
+    wire::DifferenceRequest request =
+        request_for({piece->stretch.from, own.next.value_or(piece->stretch.until)}, config_.range);
+    request.set_only_deletions(only_deletions);
     request.set_page_bytes(bytes);
     request.set_hashes(std::move(own.hashes));
     const std::optional<wire::DifferenceReply> reply = co_await ask(source, std::move(request), window);
     if (!reply) {
       co_return false;
     }
-    const std::optional<wire::Position> rest = reply->has_resume() ? reply->resume() : own.next;
-    piece->stretch.from = rest.value_or(piece->stretch.from);
-    piece->is_done = !rest;
-    co_return true;
+    const std::optional<Position> next = reply->has_resume() ? from_wire(reply->resume()) : own.next;
+    piece->stretch.from = next.value_or(piece->stretch.from);
+    co_return !next;
   }
 
   // Stores the reply's entries. Nothing, and the source is asked no more, if that or anything else fails.
@@ -201,11 +234,13 @@ class Difference::Pull {
   Context& context_;
   const Config config_;
   std::vector<Source> sources_;
-  // In order, from the first that is not done. The rest of the range has yet to be outlined.
-  std::deque<Piece> pieces_;
-  std::optional<wire::Position> unoutlined_;
-  // The pieces that are neither done nor being fetched.
-  std::deque<Piece*> waiting_;
+  // All that remains to be done, in order.
+  Pieces pieces_;
+  // Those for which no request is under way.
+  std::deque<Pieces::iterator> to_outline_;
+  std::deque<Pieces::iterator> to_fetch_;
+  // In the outlines that are under way.
+  size_t stretches_asked_ = 0;
   size_t outline_length_ = kFirstOutline;
   bool is_intact_ = true;
   Time rest_until_{};
@@ -215,13 +250,12 @@ class Difference::Pull {
   TaskScope fetching_;
 };
 
-Task<std::optional<DiskRead>> Difference::pull(Config config, std::vector<transport::Contact> from,
-                                               wire::Position* cursor) {
+Task<std::optional<DiskRead>> Difference::pull(Config config, std::vector<transport::Contact> from, Position* cursor) {
   std::erase_if(windows_,
                 [this](const auto& one) { return one.second.is_idle_since(context_.now() - kWindowKeptFor); });
-  wire::Position start;
-  wire::Position& at = cursor != nullptr ? *cursor : start;
-  at.set_key(std::max(at.key(), static_cast<uint64_t>(config.range.first)));
+  Position start;
+  Position& at = cursor != nullptr ? *cursor : start;
+  at.key = std::max(at.key, config.range.first);
   Pull pull(*this, std::move(config), from);
   co_return co_await pull.run(&at);
 }

@@ -10,9 +10,10 @@
 
 namespace mosaic::dht {
 
-// Copies from other peers' stores what this one's lacks. A source outlines the range as short stretches with a digest
-// of each. Those that differ here are asked for by the hashes of their entries, many at a time and from all sources. So
-// a peer that is nearly up to date receives little, and distance does not slow one that has nothing.
+// Copies from other peers' stores what this one's lacks. A source outlines the range as long stretches with a digest of
+// each, and those that differ here again as shorter ones. The shortest are asked for by the hashes of their entries,
+// many at a time and from all sources. So a peer that is nearly up to date reads and receives little, and distance does
+// not slow one that has nothing.
 class Difference {
  public:
   Difference(Context& context, Replicas& replicas) : context_(context), replicas_(replicas) {}
@@ -22,8 +23,7 @@ class Difference {
   // balance. The pull fails if the first does at once, or if all do. It starts at `cursor` if there is one, and moves
   // that past what has been compared. Returns the disk that was read if it reached the end. What it stores is not
   // synced.
-  Task<std::optional<DiskRead>> pull(Config config, std::vector<transport::Contact> from,
-                                     wire::Position* cursor = nullptr);
+  Task<std::optional<DiskRead>> pull(Config config, std::vector<transport::Contact> from, Position* cursor = nullptr);
   // Takes the holder's recent batches of epoch `since` and later that this peer lacks, and returns the last reply. What
   // it stores is not synced.
   Task<std::optional<wire::RecentReply>> pull_recent(Config config, transport::Contact from, Epoch since);
@@ -37,7 +37,8 @@ class Difference {
   Replica* admitted_in(const Config& config);
   // Stores what a source has granted, while that admission lasts. Teaches a source that is behind.
   bool take(const Config& config, transport::Contact from, wire::Verdict verdict, std::string entries);
-  // Until when to rest after reading that much of this peer's own copy. The source reads as much, so this paces both.
+  // Until when to rest after reading that much of this peer's own copy. The source reads about as much, so this paces
+  // both.
   Time pay_for_reading(const Config& config, size_t bytes);
   // Waits for a source to answer any pull, at most until then.
   Task<> any_answer(Time until);

@@ -113,7 +113,7 @@ Task<> Filler::fill(Range range, Epoch admitted) {
   co_await Sleep(context_.clock(), 0s);
   bool may_catch_up = true;
   Duration pause = kFirstRetryPause;
-  wire::Position cursor;
+  Position cursor;
   std::vector<DiskRead> disks_read;
   Epoch disks_read_in = 0;
   int tries = 0;

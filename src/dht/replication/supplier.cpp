@@ -10,6 +10,8 @@ namespace {
 
 // They fit a message, whatever their names.
 constexpr size_t kMostOutlined = 512;
+// The asker waits for a few seconds only.
+constexpr uint64_t kMostReadForAnOutline = uint64_t{16} << 20;
 constexpr Duration kQueueWorthSparing = 100us;
 
 }  // namespace
@@ -87,19 +89,19 @@ Task<wire::DifferenceReply> Supplier::answer(wire::DifferenceRequest request) {
   if (reply.verdict() != wire::GRANTED) {
     co_return reply;
   }
-  Stretch rest{from_wire(request.at().range()), request.from(),
-               request.has_until() ? std::optional(request.until()) : std::nullopt};
+  Stretch rest = stretch_of(request, from_wire(request.at().range()));
   if (request.stretches() == 0) {
     find_missing(context_.store, rest, request, reply);
   }
-  while (std::cmp_less(reply.outline_size(), std::min<size_t>(request.stretches(), kMostOutlined))) {
-    const Summary summary = summarize(context_.store, rest, kOutlinedBytes);
-    wire::DifferenceReply::Stretch& outlined = *reply.add_outline();
-    outlined.set_digest(summary.digest);
-    if (!summary.next) {
+  const size_t stretches = std::min<size_t>(request.stretches(), kMostOutlined);
+  for (uint64_t read = 0; std::cmp_less(reply.outline_size(), stretches) && read < kMostReadForAnOutline;) {
+    const Digest digest = outline_first(context_.store, rest, request.stretch_bytes());
+    *reply.add_outline() = to_wire(digest);
+    if (!digest.next) {
       break;
     }
-    *outlined.mutable_until() = rest.from = *summary.next;
+    rest.from = *digest.next;
+    read += digest.bytes_read;
     co_await Sleep(context_.clock(), 0s);
   }
   // Asked again, because the scan may have found damage, or the range may have been given up meanwhile.

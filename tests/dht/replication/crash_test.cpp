@@ -280,6 +280,7 @@ TEST(Crashes, ComparingCopiesIsPacedUnlessTheRangeWaitsForIt) {
   const auto restart = [](TestPeer* peer) {
     peer->kill();
     peer->options.repair_bytes_per_second = 1'000'000;
+    peer->disk.keeps_sums = false;
     peer->start();
   };
   const Time began = network.world.now();

@@ -17,6 +17,8 @@ class MemoryStore final : public Store {
     std::map<std::pair<Key, std::string>, std::pair<Version, std::string>> entries;
     std::map<std::string, std::string, std::less<>> notes;
     uint64_t closed_by = 0;
+    // If not, a digest counts as reading its entries.
+    bool keeps_sums = true;
   };
 
   MemoryStore(Clock& clock, Contents& contents) : clock_(clock), contents_(contents) {}
@@ -50,11 +52,29 @@ class MemoryStore final : public Store {
   }
 
   void scan(Key key, std::string_view name, Key last, const Visitor& visit) override {
-    auto at = contents_.entries.lower_bound({key, std::string(name)});
-    while (at != contents_.entries.end() && at->first.first <= last &&
-           visit({at->first.first, at->first.second, at->second.first, at->second.second})) {
-      ++at;
-    }
+    walk({{key, std::string(name)}, Position::after(last)}, [&](const Entry& entry) { return read(entry, visit); });
+  }
+
+  // Every entry without a value passes for a deletion.
+  void scan_deletions(const Stretch& stretch, const Visitor& visit) override {
+    walk(stretch, [&](const Entry& entry) { return !entry.value.empty() || read(entry, visit); });
+  }
+
+  Digest digest(const Stretch& stretch, uint64_t most_bytes) override {
+    constexpr uint64_t kMostRead = 400'000;
+    Digest digest;
+    walk(stretch, [&](const Entry& entry) {
+      if (digest.bytes() >= most_bytes || digest.bytes_read >= kMostRead) {
+        digest.next = {entry.key, std::string(entry.name)};
+      } else {
+        (entry.value.empty() ? digest.deletions : digest.lasting)
+            .add(
+                {entry_hash(entry.key, entry.name, entry.version), entry_bytes(entry.name.size(), entry.value.size())});
+        digest.bytes_read = contents_.keeps_sums ? 0 : digest.bytes();
+      }
+      return !digest.next;
+    });
+    return digest;
   }
 
   void drop(Range range) override {
@@ -105,8 +125,24 @@ class MemoryStore final : public Store {
   // Even when it is full.
   bool takes_deletions = false;
   std::function<Duration()> sync_time = [] { return 1ms; };
+  uint64_t bytes_scanned = 0;
 
  private:
+  void walk(const Stretch& stretch, const Visitor& visit) const {
+    for (auto at = contents_.entries.lower_bound({stretch.from.key, stretch.from.name}); at != contents_.entries.end();
+         ++at) {
+      const Entry entry{at->first.first, at->first.second, at->second.first, at->second.second};
+      if (stretch.ends_before(entry) || !visit(entry)) {
+        return;
+      }
+    }
+  }
+
+  bool read(const Entry& entry, const Visitor& visit) {
+    bytes_scanned += entry_bytes(entry.name.size(), entry.value.size());
+    return visit(entry);
+  }
+
   Clock& clock_;
   Contents& contents_;
   uint64_t closed_by_ = std::exchange(contents_.closed_by, 0);

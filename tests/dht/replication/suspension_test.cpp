@@ -327,6 +327,7 @@ class Return : public ::testing::Test {
     for (TestPeer* peer : network.live()) {
       peer->kill();
       peer->options.repair_bytes_per_second = 100'000;
+      peer->disk.keeps_sums = false;
       peer->options.balance = false;
       peer->start();
     }
