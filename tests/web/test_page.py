@@ -11,6 +11,7 @@ import numpy as np
 import pytest
 from browsing import PHONE, Page
 from paintings import mirrored, on_wall, paint, village
+from PIL import Image
 from selenium.webdriver.common.action_chains import ActionChains
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
@@ -87,6 +88,31 @@ def test_it_says_which_page_of_several_was_searched_for(page, tmp_path):
     subprocess.run(["vips", "copy", sheet, f"{tmp_path}/pages.tif[page-height=300]"], check=True)
     page.search(tmp_path / "pages.tif")
     page.until_it_says("Only page or frame 1 of this file's 2")
+
+
+def test_another_page_can_be_chosen_also_after_a_blank_one(page, network, tmp_path):
+    last = paint(tmp_path / "last-page.png", village(51))
+    publish(network, last)
+    first, blank = Image.open(paint(tmp_path / "first.png", village(50))), Image.new("RGB", (800, 600), "white")
+    first.save(tmp_path / "book.tif", save_all=True, append_images=[blank, Image.open(last)])
+
+    def choose(number):
+        page.one("#search-page").clear()
+        page.one("#search-page").send_keys(str(number), Keys.ENTER)
+
+    page.search(tmp_path / "book.tif")
+    page.until_it_says("Only page or frame 1 of this file's 3")
+    choose(2)
+    page.until(lambda: page.all("#search-status .error"))
+    choose(3)
+    page.until_it_says("Found 1 copy. Only page or frame 3")
+    assert page.texts(".result strong") == ["last-page.png"]
+    page.photograph("pages")
+    page.click("Show related pictures too")
+    page.until_it_says("Only page or frame 3")
+    page.search(last)
+    page.until_it_says("last-page.png: Found 1 copy")
+    assert not page.one("#page-form").is_displayed()
 
 
 def test_what_strangers_write_stays_text(page, network, tmp_path):

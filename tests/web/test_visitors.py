@@ -222,6 +222,24 @@ def test_the_report_of_copies_goes_past_a_busy_picture_and_shows_no_listing_as_i
         assert pair.count("twin-a.jpg") == pair.count("twin-b.jpg") == 1
 
 
+@pytest.mark.parametrize("listings_a_page", [1, 1000])
+def test_the_report_of_copies_shows_all_of_a_pictures_names(browser, network, tmp_path, listings_a_page):
+    art, names = village(208 + listings_a_page), ["first.jpg", "second.jpg", "third.jpg"]
+    network.peers[0].request("POST", "/v1/images?name=theirs", paint(tmp_path / "b.jpg", mirrored(art)).read_bytes())
+    with another_publisher(network.peers[0]) as peer:
+        for name in names:
+            peer.request("POST", f"/v1/images?name={name}", paint(tmp_path / "a.jpg", art).read_bytes())
+        page = Page(browser, peer)
+        browser.execute_script(f"""
+            const realFetch = fetch, paged = (url) => url.replace("listings?", "listings?limit={listings_a_page}&");
+            window.fetch = (url, options) => realFetch(paged(url), options);""")
+        page.open("copies")
+        Select(page.one("#whose")).select_by_value("others")
+        page.click("Find copies")
+        page.until_it_says("Done. 1 pair found for 1 picture.")
+        assert sorted(page.texts("#pairs figcaption a")) == names
+
+
 @pytest.mark.parametrize("port", ["own", "public"])
 def test_more_like_this_leads_to_the_source_of_a_motif_and_back(browser, network, public, tmp_path, port):
     seed = 300 if port == "own" else 310

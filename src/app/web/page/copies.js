@@ -16,12 +16,24 @@ const cards = byId("pairs");
 // The latest report, with all that it needs to continue.
 let report = null;
 
-const card = ({ own, result }) =>
-  resultCard(
-    result,
-    thumbnail(own.id, { listing: own, description: "Your picture", area: result.query_area }),
-    element("a", { href: `#search?id=${own.id}` }, foreignText(own.name || own.title || "Yours")),
-  );
+const nameLink = (own) => element("a", { href: `#search?id=${own.id}`, className: "own-name" }, foreignText(own.name || own.title || "Yours"));
+
+function card({ own, result }) {
+  const { listings, captions } = report.pictures.get(own.id);
+  // A picture that is paired with itself has its other names on the other side.
+  const isItself = result.id === own.id && result.listings.some((each) => each.isOwn);
+  const caption = element("span", {}, (isItself ? [own] : listings).map(nameLink));
+  if (!isItself) captions.push(caption);
+  return resultCard(result, thumbnail(own.id, { listing: own, description: "Your picture", area: result.query_area }), caption);
+}
+
+// The list comes in pages, so a picture's further name may come after its cards.
+function addName(own) {
+  if (!report.pictures.has(own.id)) report.pictures.set(own.id, { listings: [], captions: [] });
+  const { listings, captions } = report.pictures.get(own.id);
+  listings.push(own);
+  for (const caption of captions) caption.append(nameLink(own));
+}
 
 function showPairs() {
   const { pairs, cardsWanted } = report;
@@ -73,6 +85,7 @@ async function readPage(signal) {
   report.lacksListings ||= page.partial;
   report.after = page.next || null;
   for (const item of page.listings) {
+    addName(item);
     if (!report.searched.has(item.id)) report.waiting.set(item.id, { ...item, publisher: page.publisher });
   }
 }
@@ -112,6 +125,7 @@ form.onsubmit = (event) => {
     query: whose ? { whose } : {},
     after: "",
     waiting: new Map(),
+    pictures: new Map(),
     searched: new Set(),
     partial: [],
     pairs: [],

@@ -64,7 +64,7 @@ function showControls(file, options) {
       element(
         "p",
         { className: "actions" },
-        element("button", { type: "button", onclick: () => search(file, { region: marked(), related }) }, "Search by this part"),
+        element("button", { type: "button", onclick: () => search(file, { ...options, region: marked() }) }, "Search by this part"),
         button("Cancel", () => showControls(file, options)),
       ),
     );
@@ -74,15 +74,26 @@ function showControls(file, options) {
   const hadFocus = controls.contains(document.activeElement);
   // A format that the browser cannot draw cannot be marked.
   Object.assign(new Image(), { src: preview, onerror: () => mark.remove() });
-  const whole = region && button("Search by the whole picture", () => search(file, { related }));
-  const widen = button(related ? "Leave out related pictures" : "Show related pictures too", () => search(file, { region, related: !related }));
+  const whole = region && button("Search by the whole picture", () => search(file, { ...options, region: null }));
+  const widen = button(related ? "Leave out related pictures" : "Show related pictures too", () => search(file, { ...options, related: !related }));
   controls.replaceChildren(element("p", { className: "actions" }, mark, whole, widen));
   if (hadFocus) mark.focus();
 }
 
+function offerPages(file, options, { page, pages }) {
+  Object.assign(byId("search-page"), { value: page, max: pages });
+  byId("page-form").hidden = false;
+  byId("page-form").onsubmit = (event) => {
+    event.preventDefault();
+    search(file, { ...options, page: byId("search-page").valueAsNumber });
+  };
+}
+
 // Asking for more results keeps the present ones until the longer answer has come.
 async function search(file, options = {}, wanted = FIRST_RESULTS) {
-  const { region, related } = options;
+  const { region, related, page } = options;
+  // It stays for a page that fails, such as a blank one.
+  if (!page) byId("page-form").hidden = true;
   showsLink = Boolean(file.id);
   if (!showsLink) repeatOwnSearch = () => search(file, options);
   running.abort();
@@ -101,11 +112,12 @@ async function search(file, options = {}, wanted = FIRST_RESULTS) {
   }
   progress.replaceChildren(notice("", subject(), "Searching…"));
   try {
-    const query = { k: wanted, ...(region && { region: regionText(region) }), ...(related && { related }) };
+    const query = { k: wanted, ...(region && { region: regionText(region) }), ...(related && { related }), ...(page && { page }) };
     const answer = await request("POST", "search", file.id ? { query: { ...query, id: file.id }, signal } : { query, file, signal });
     const isCut = answer.results.length === wanted;
     const paging = answer.pages && ` Only page or frame ${answer.page} of this file's ${answer.pages} was searched for.`;
     status.replaceChildren(answer.partial ? partialWarning(answer, related, retry()) : "", notice("", subject(), summary(answer, isCut, file.id), paging));
+    if (answer.pages) offerPages(file, options, answer);
     const { scrollY } = window;
     results.replaceChildren(...answer.results.map(cardFor(file)));
     more.replaceChildren(
