@@ -123,7 +123,8 @@ TEST(Gate, OpensBesideOneStragglerInAHundredWhoseRangesCarryOn) {
   network.world.run_for(10s);
   ASSERT_EQ(network.open_at(network.peers[0]), std::nullopt);
   TestPeer& straggler = network.peers.back();
-  ASSERT_TRUE(network.world.run_until([&] { return straggler.dht().gate().why_ended().has_value(); }, 5s));
+  // An idle network spreads the level with its routine calls, which come every 6 s between teams.
+  ASSERT_TRUE(network.world.run_until([&] { return straggler.dht().gate().why_ended().has_value(); }, 12s));
   straggler.kill();
   network.put_many(100);
   network.expect_nothing_lost();
