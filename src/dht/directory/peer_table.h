@@ -41,7 +41,7 @@ struct Condition {
   bool operator==(const Condition&) const = default;
 };
 
-// The fields that releases after 0.5.0 add to a peer's fact. Unknown ones are passed on, or digests would never agree.
+// Further fields of a peer's fact, to which later releases may add. Unknown ones are passed on, or digests would never agree.
 struct FactTail : boost::intrusive_ref_counter<FactTail, boost::thread_unsafe_counter> {
   static constexpr size_t kMaxBytes = 512;
 
@@ -70,11 +70,11 @@ struct PeerRow {
   bool gone() const { return gone_at != 0; }
   // By its own word. Hearsay may come from a configuration that lay on a disk for months, so it only gives an address.
   bool alive() const { return stamp != 0 && !gone(); }
-  // See PeerInfo::is_part_time. A peer of 0.5.0 never says so here.
+  // See PeerInfo::is_part_time.
   bool is_part_time() const;
-  // It has yet to fill a range whose route names it. Nor does a peer of 0.5.0 say that.
+  // It has yet to fill a range whose route names it.
   bool is_refilling() const;
-  // A peer is full some time before that. One of 0.5.0 does not say which.
+  // A peer is full some time before that.
   bool refuses_writes() const;
   // See Directory::is_out.
   bool is_out() const { return (gone() && !condition.leaving) || condition.slow; }
