@@ -30,7 +30,7 @@ struct Address {
 
 // Fits a packet of 1,280 bytes, which every tunnel carries, even if it is translated to IPv6 on the way. 32 bytes of
 // that are kept free for later envelopes: see docs/formats/datagrams.md#room.
-inline constexpr size_t kMaxDatagramBytes = 1200;
+inline constexpr size_t kMaxDatagramBytes = 1212;
 
 // A datagram with this bit in its first byte wakes nobody, and may lie in the receiver's socket for that long.
 inline constexpr uint8_t kPatientBit = 0x80;

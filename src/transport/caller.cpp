@@ -165,9 +165,6 @@ void Caller::on_silence(Call& call) {
 
 void Caller::note_progress(Call& call, bool was_only_late) {
   const bool was_resent = std::exchange(call.awaits_rescue, false);
-  if (call.options.resend) {
-    meter_.add_delivery(was_resent && !was_only_late);
-  }
   if (was_resent && !meter_.is_congested()) {
     // Lateness must never earn more resends than it has cost.
     was_only_late ? retries_.earn(1) : retries_.note_rescue();
@@ -195,7 +192,7 @@ void Caller::receive(Contact from, const Frame& frame, std::string_view payload)
     const Duration held = arrived - (call.deadline - call.options.timeout) - round_trip;
     // Later classes wait for an upload limit on purpose.
     if (call.method.priority <= Priority::search && held < kLongestExactHold) {
-      meter_.add_round_trip(call.to.address, round_trip, call.method.priority == Priority::control);
+      meter_.line().add_round_trip(call.to.address, round_trip, call.method.priority == Priority::control);
     }
   }
   if (frame.kind == FrameKind::reply) {

@@ -50,7 +50,7 @@ bool passes_a_stall(const Frame& frame, bool is_outgoing) {
 }  // namespace
 
 Channel::Channel(Runtime& runtime, const NetworkSecret& secret, Keyring* keyring, Address self,
-                 const CongestionMeter& meter, Receiver receiver)
+                 CongestionMeter& meter, Receiver receiver)
     : runtime_(runtime),
       keyring_(keyring),
       self_{.address = self,
@@ -58,6 +58,7 @@ Channel::Channel(Runtime& runtime, const NetworkSecret& secret, Keyring* keyring
                 keyring != nullptr ? keyring->incarnation() : Incarnation{std::max<uint64_t>(runtime.random(), 1)}},
       meter_(meter),
       receiver_(std::move(receiver)),
+      shared_clock_(runtime.clock),
       cipher_(secret),
       sessions_(runtime.clock),
       upload_limit_(runtime.clock, [this](const UploadLimit::Waiting& waiting) {
@@ -115,8 +116,14 @@ void Channel::add_to_batch(Incarnation to, uint64_t sequence, Frame frame, std::
   frame.levels = levels_ != nullptr ? levels_->stamp() : LevelStamp();
   frame.lineage = lineage_digest();
   frame.unconfirmed = lineage_ != nullptr && !lineage_->is_confirmed() ? 1 : 0;
-  frame.queue = queue_code(meter_.report() + upload_limit_.backlog(Priority::search));
-  frame.pressure = code_of(meter_.pressure().pace().level());
+  const CongestionMeter::Report report = meter_.report();
+  const Duration held_back = upload_limit_.backlog(Priority::search);
+  frame.queue = queue_code(report.queue + held_back);
+  frame.strain = strain_code(report.strain + meter_.pressure().strain_of(held_back, 0us));
+  frame.lateness = report.lateness ? std::max<uint8_t>(strain_code(*report.lateness), 1) : 0;
+  frame.level = static_cast<uint8_t>(std::lround(meter_.pressure().level_to_tell() * kCodesInAStep));
+  frame.reach = queue_code(meter_.line().own_reach());
+  frame.sent_at = shared_clock_.now();
   const size_t start = batch_.size();
   const Envelope envelope{.sender = self_.incarnation, .receiver = to, .sequence = sequence};
   if (keyring_ != nullptr) {
@@ -158,8 +165,6 @@ void Channel::receive(Address source, std::string_view datagram) {
   }
   if (is_from_guest) {
     frame.levels.open = 0;
-    frame.queue = 0;
-    frame.pressure = 0;
   }
   if (frame.host == 0 || is_from_guest) {
     frame.host = source.host;
@@ -190,10 +195,32 @@ void Channel::receive(Address source, std::string_view datagram) {
   if (frame.kind == FrameKind::reply && keyring_ != nullptr) {
     keyring_->note_answer(from.address, frame.papers == sample_of(keyring_->digest(), frame.call));
   }
+  if (!is_from_guest) {
+    shared_clock_.hear(frame.sent_at);
+  }
+  if (frame.ends_burst != 0 && frame.kind != FrameKind::hello) {
+    tell_meter(from, frame);
+  }
   Traffic& received = counters_.received[index_of(frame.priority)];
   ++received.datagrams;
   received.bytes += datagram.size();
   receiver_(from, frame, reader.rest());
+}
+
+void Channel::tell_meter(Contact from, const Frame& frame) {
+  if (frame.kind == FrameKind::request) {
+    meter_.pressure().count(frame.priority);
+  }
+  // A guest could shut every door.
+  if (!is_guest(from.incarnation)) {
+    // Nobody follows a guest's time, so it may be ahead for good.
+    if (!is_guest(self_.incarnation)) {
+      meter_.line().add_age(from.address, shared_clock_.age_of(frame.sent_at) - runtime_.network.waited());
+    }
+    meter_.line().add_reach(from.address, queue_of(frame.reach));
+    meter_.pressure().hear_level(from.address, frame.level / kCodesInAStep);
+    meter_.add_report(from.address, {.queue = queue_of(frame.queue), .strain = strain_of(frame.strain), .lateness = frame.lateness != 0 ? std::optional(strain_of(frame.lateness)) : std::nullopt});
+  }
 }
 
 void Channel::compare_lineages(Contact from, const Frame& frame, std::string_view statement) {

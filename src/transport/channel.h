@@ -9,6 +9,7 @@
 #include "transport/lineage_check.h"
 #include "transport/routes.h"
 #include "transport/sessions.h"
+#include "transport/shared_clock.h"
 #include "transport/upload_limit.h"
 #include "transport/versions.h"
 
@@ -20,7 +21,7 @@ class Channel {
   // Gets only well-formed frames. The payload is valid during the call.
   using Receiver = std::function<void(Contact from, const Frame& frame, std::string_view payload)>;
 
-  Channel(Runtime& runtime, const NetworkSecret& secret, Keyring* keyring, Address self, const CongestionMeter& meter,
+  Channel(Runtime& runtime, const NetworkSecret& secret, Keyring* keyring, Address self, CongestionMeter& meter,
           Receiver receiver);
   ~Channel() { runtime_.network.set_receiver({}); }
 
@@ -51,6 +52,7 @@ class Channel {
   void flush(Address to);
   void receive(Address source, std::string_view datagram);
   bool accept(const Envelope& envelope, const Frame& frame, std::string_view payload);
+  void tell_meter(Contact from, const Frame& frame);
   void send_hello(Incarnation to, const Frame& refused);
   uint32_t lineage_digest() const { return lineage_ != nullptr ? lineage_->digest() : 0; }
   void compare_lineages(Contact from, const Frame& frame, std::string_view statement);
@@ -61,8 +63,9 @@ class Channel {
   // Null if `cipher_` has the only key.
   Keyring* keyring_;
   Contact self_;
-  const CongestionMeter& meter_;
+  CongestionMeter& meter_;
   Receiver receiver_;
+  SharedClock shared_clock_;
   LineageCheck* lineage_ = nullptr;
   LevelCheck* levels_ = nullptr;
   Versions* versions_ = nullptr;

@@ -31,6 +31,8 @@ enum class FrameKind : uint8_t {
 };
 
 struct Frame {
+  // By the sender's `SharedClock`.
+  Duration sent_at{};
   // Chosen by the caller, and unique within its incarnation.
   uint32_t call = 0;
   // The sender's own address. Unlike the packet's source, it cannot be forged. A client behind a router does not
@@ -62,8 +64,14 @@ struct Frame {
   // The sender's `LineageCheck::digest`.
   uint32_t lineage = 0;
   LevelStamp levels{};
-  // The sender's `Pace::level`, as `code_of` gives it.
-  uint8_t pressure = 0;
+  // These two are of the sender's `CongestionMeter::Report`, as `strain_code` gives them. A lateness is at least 1.
+  uint8_t strain = 0;
+  uint8_t lateness = 0;
+  // The sender's `Pressure::level`, in 32nds.
+  uint8_t level = 0;
+  // The sender's `LineQueue::own_reach`, as `queue_code` gives it.
+  uint8_t reach = 0;
+  uint8_t unused = 0;
 
   Address sender() const { return {.host = host, .port = port}; }
 };
@@ -84,14 +92,16 @@ inline uint32_t wait_of(Duration wait) { return std::clamp<int64_t>(wait.count()
 // A logarithm, so that one byte tells tenths of a millisecond apart and still reaches 10 s.
 inline constexpr double kCodesInADoubling = 16;
 inline constexpr Duration kQueueUnit = 160us;
-inline uint8_t code_of(double doublings) {
-  return static_cast<uint8_t>(std::lround(std::min(doublings * kCodesInADoubling, 255.0)));
+inline constexpr double kStrainUnit = 1.0 / 64;
+inline uint8_t code_of(double units) {
+  return static_cast<uint8_t>(std::lround(std::min(std::log2(1 + units) * kCodesInADoubling, 255.0)));
 }
-inline double doublings_of(uint8_t code) { return code / kCodesInADoubling; }
-inline uint8_t queue_code(Duration queue) { return code_of(std::log2(1 + (queue / (1.0 * kQueueUnit)))); }
-inline Duration queue_of(uint8_t code) {
-  return std::chrono::duration_cast<Duration>(kQueueUnit * (std::exp2(doublings_of(code)) - 1));
-}
+inline double units_of(uint8_t code) { return std::exp2(code / kCodesInADoubling) - 1; }
+inline uint8_t queue_code(Duration queue) { return code_of(queue / (1.0 * kQueueUnit)); }
+inline Duration queue_of(uint8_t code) { return std::chrono::duration_cast<Duration>(kQueueUnit * units_of(code)); }
+inline constexpr double kCodesInAStep = 32;
+inline uint8_t strain_code(double strain) { return code_of(strain / kStrainUnit); }
+inline double strain_of(uint8_t code) { return kStrainUnit * units_of(code); }
 
 inline size_t index_of(Priority priority) { return static_cast<size_t>(priority); }
 

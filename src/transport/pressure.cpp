@@ -2,130 +2,141 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace mosaic::transport {
 namespace {
 
 using Seconds = std::chrono::duration<double>;
 
-// Among more peers than this, a search waits for the worst of ever more queues, and their mean varies less by chance.
+// Among more peers than this, their threads bear ever shorter waits, down to these.
 constexpr double kFewPeers = 128;
-// In the largest networks. Peers that share cores reach 1 ms with a third of them idle. Hubs are late by then, so work
-// that can wait does, but nobody is refused yet.
-constexpr Duration kShortestNotable = 400us;
-constexpr Duration kShortestBearable = 1500us;
-constexpr Duration kShortestForSearches = 6ms;
-constexpr int kSearchesBearTimes = 2;
-constexpr double kMostExcess = 6;
-constexpr Duration kSignsHold = 500ms;
+constexpr Duration kLeastBearableInThread = 6ms;
+constexpr Duration kStrainsHold = 500ms;
 
-// Steps a second for each step of excess. It is slow, since a publish does most of its work a second or two later.
-constexpr double kPublishGain = 0.4;
-// Among few peers no hub holds that work back, so short queues mean that the overload is over.
-constexpr double kPublishGainAfterOverloadOfFew = 1.4;
-constexpr double kMostOnPublishes = 5;
-// Empty queues may only mean that this work is still to come.
-constexpr double kTrustInALull = 0.5;
-// In a small network, one publish costs as much as many searches.
-constexpr double kOnPublishesForEachOnSearches = 2;
-// Until publishes have been shed this much, searches bear so much more.
+// A flood keeps the queues full for a time in proportion to its size. So if the number that divides the load grows
+// this much a second, it ends near the right one.
+constexpr double kDivisorGrows = 4;
+// Steps a second: more under a long queue, and fewer without. The ebb quickens with each second in which nobody queues.
+constexpr double kRises = 0.7;
+constexpr double kEbbs = 0.2;
+constexpr double kMostLevel = 7;
 constexpr double kHasLasted = 0.5;
-constexpr double kExcessByChance = 2;
+// Far fewer requests than filled the network show how many steps of room there are.
+constexpr double kNearlyFull = 0.7;
+constexpr double kRoomTakenInASecond = 1.5;
+constexpr double kMostRoom = 3;
+constexpr Duration kRateRemembered = 400ms;
+constexpr Duration kFullRateRemembered = 10s;
+constexpr Duration kTimeToAgree = 600ms;
+// Until the next heartbeat is due.
+constexpr Duration kLevelHeeded = 1200ms;
 
+constexpr double kUsualShareOfWrites = 0.25;
+constexpr double kRequestsRemembered = 64;
+
+// Work that can wait does so from the first of these strains on, and nothing is hedged from the second.
+constexpr double kNotableStrain = 0.4;
+constexpr double kSwampingStrain = 2.5;
 // Steps a second, each of which doubles the gap.
 constexpr double kBackgroundRises = 4;
 constexpr double kBackgroundFalls = 0.5;
 constexpr double kMostOnBackground = 13;
 constexpr Duration kFirstBackgroundGap = 1ms;
 
-// In a second. A strain of one counts.
-constexpr double kStrainRises = 3;
-constexpr double kStrainFalls = 1;
-constexpr double kMostStrain = 4;
-
 constexpr double kMostStretch = 4;
 
-// From -2 with no queue, through 0 at the bearable one. A root, since queues grow steeply near the limit.
-double excess(Duration queue, Duration bearable) {
-  return std::min(2 * (std::sqrt(Seconds(queue) / bearable) - 1), kMostExcess);
-}
+// One at a queue of three times the bearable.
+double excess_of(double strain) { return std::max(strain - 1, 0.0) / 2; }
 
 Duration times(double factor, Duration length) { return std::chrono::duration_cast<Duration>(factor * length); }
-
-Duration queue_for(size_t peers, Duration shortest) {
-  const double share = std::pow(kFewPeers / static_cast<double>(peers), 2);
-  return std::clamp(times(share, Pressure::kLongestBearable), shortest, Pressure::kLongestBearable);
-}
 
 }  // namespace
 
 void Pressure::set_peer_count(size_t peers) {
   peers_ = std::max<size_t>(peers, 1);
-  bearable_ = queue_for(peers_, kShortestBearable);
+  const double share = std::pow(kFewPeers / static_cast<double>(peers_), 2);
+  bearable_in_thread_ = std::clamp(times(share, kBearableQueue), kLeastBearableInThread, kBearableQueue);
 }
 
-double Pressure::excess_for_searches(Duration queue) const {
-  const double doubt = std::max(1 - (lasting_.on_publishes / kHasLasted), 0.0);
-  const double over = excess(queue, std::max(kSearchesBearTimes * bearable_, kShortestForSearches));
-  return over < 0 ? over : std::max(over - (doubt * kExcessByChance), 0.0);
+// The weight goes by a root, so that long queues count by their length wherever they are.
+double Pressure::strain_of(Duration in_line, Duration in_thread) const {
+  const Seconds weight = (kBearableQueue - bearable_in_thread_) * std::sqrt(Seconds(in_thread) / bearable_in_thread_);
+  return (in_line + in_thread + weight) / kBearableQueue;
 }
 
-double Pressure::on_publishes(Lasting lasting, Duration queue) const {
-  const double over = excess(queue, bearable_);
-  return std::max(lasting.on_publishes + (over < 0 ? kTrustInALull * over : over), 0.0);
-}
-
-Pressure::Lasting Pressure::after(Lasting before, Signs signs, Duration length) const {
+Pressure::Lasting Pressure::after(Lasting before, Strains strains, Duration length) const {
   const double seconds = Seconds(length).count();
-  const double over = excess(signs.queue, bearable_);
-  const double gain =
-      over < 0 && static_cast<double>(peers_) <= kFewPeers ? kPublishGainAfterOverloadOfFew : kPublishGain;
-  const double publishes = before.on_publishes + (gain * over * seconds);
-  const bool is_pressed =
-      on_publishes({.on_publishes = publishes}, signs.queue) > 0 || signs.queue > queue_for(peers_, kShortestNotable);
-  const double background =
-      before.on_background + ((is_pressed || signs.is_congested ? kBackgroundRises : -kBackgroundFalls) * seconds);
-  const double strain = before.strain + ((is_pressed ? kStrainRises : -kStrainFalls) * seconds);
-  return {.on_publishes = std::clamp(publishes, 0.0, kMostOnPublishes),
-          .on_background = std::clamp(background, 0.0, kMostOnBackground),
-          .strain = std::clamp(strain, 0.0, kMostStrain)};
+  const double strain = strains.of_network();
+  const double calm = strains.at_worst < 1 ? before.seconds_without_queues + seconds : 0;
+  double level = before.level;
+  if (strain > 1) {
+    const double push = std::min(excess_of(strain), 1.0) * seconds;
+    level = std::log2(std::exp2(level) + (kDivisorGrows * push)) + (kRises * push);
+  } else if (level > 0) {
+    const double room = std::clamp(std::log2(((kNearlyFull * full_rate_) + 1) / (rate_ + 1)), 0.0, kMostRoom);
+    level -= ((kEbbs * std::clamp(calm, 0.5, 5.0)) + (kRoomTakenInASecond * room)) * seconds;
+  }
+  const bool yields = strains.suspects_queue || strain > kNotableStrain || level > kHasLasted;
+  const double on_background = before.on_background + ((yields ? kBackgroundRises : -kBackgroundFalls) * seconds);
+  return {.level = std::clamp(level, 0.0, kMostLevel),
+          .on_background = std::clamp(on_background, 0.0, kMostOnBackground),
+          .seconds_without_queues = calm};
 }
 
-Pressure::Lasting Pressure::lasting_at(Time now) const {
-  const Duration held = std::min(now - noted_at_, kSignsHold);
-  const Lasting lasting = after(lasting_, signs_, held);
-  return held < kSignsHold ? lasting : after(lasting, {}, now - noted_at_ - held);
+Pressure::Strains Pressure::strains() const { return clock_.now() < noted_at_ + kStrainsHold ? strains_ : Strains{}; }
+
+Pressure::Lasting Pressure::lasting() const {
+  const Duration since = clock_.now() - noted_at_;
+  const Lasting held = after(lasting_, strains_, std::min(since, kStrainsHold));
+  return since < kStrainsHold ? held : after(held, {}, since - kStrainsHold);
 }
 
-Duration Pressure::queue_at(Time now) const { return now < noted_at_ + kSignsHold ? signs_.queue : 0s; }
-
-void Pressure::note(Signs signs) {
+void Pressure::note(Strains strains) {
+  lasting_ = lasting();
+  strains_ = strains;
   const Time now = clock_.now();
-  lasting_ = lasting_at(now);
-  pace_.adapt(now - noted_at_, excess_for_searches(signs.queue), lasting_.on_publishes > 0);
-  noted_at_ = now;
-  signs_ = {.queue = signs.queue, .is_congested = signs.is_congested || pace_.level() > Pace::kSlack};
+  const Seconds elapsed = std::max<Duration>(now - std::exchange(noted_at_, now), 1ms);
+  const auto follow = [elapsed](double& figure, double target, Duration within) {
+    figure = std::lerp(target, figure, std::exp(-elapsed / within));
+  };
+  if (const size_t others = levels_heard_.count_since(now - kLevelHeeded); others > 0) {
+    follow(lasting_.level, levels_heard_.reached_by_most(others, now - kLevelHeeded), kTimeToAgree);
+  }
+  follow(rate_, std::exchange(counted_, 0) / elapsed.count(), kRateRemembered);
+  if (strains.of_network() > 1) {
+    follow(full_rate_, rate_, rate_ > full_rate_ ? 2 * kRateRemembered : kFullRateRemembered);
+  }
+}
+
+void Pressure::count(Priority priority) {
+  if (priority != Priority::control) {
+    ++counted_;
+    share_of_writes_ = std::lerp(share_of_writes_, priority == Priority::search ? 0 : 1, 1 / kRequestsRemembered);
+  }
+}
+
+// The level follows over seconds, so a long queue also sheds at once, and ever more steeply.
+double Pressure::whole() const {
+  const Strains now = strains();
+  const double excess = excess_of(std::max(now.of_network(), now.here));
+  return level() + (excess * (0.75 + excess));
 }
 
 double Pressure::on_searches() const {
-  return std::max({0.0, pace_.level() - Pace::kSlack, excess_for_searches(queue_at(clock_.now()))});
+  return whole() * std::min((1 - share_of_writes_) / (1 - kUsualShareOfWrites), 1.0);
 }
 
-double Pressure::on_publishes() const {
-  const Time now = clock_.now();
-  return std::max(on_publishes(lasting_at(now), queue_at(now)), kOnPublishesForEachOnSearches * on_searches());
-}
+double Pressure::on_publishes() const { return whole() * std::clamp(share_of_writes_ / kUsualShareOfWrites, 0.5, 2.0); }
 
-bool Pressure::has_lasted() const {
-  return lasting_at(clock_.now()).on_publishes >= kHasLasted || pace_.level() > Pace::kSlack + 1;
-}
+bool Pressure::has_lasted() const { return level() >= kHasLasted; }
 
-bool Pressure::is_strained() const { return lasting_at(clock_.now()).strain >= 1; }
+bool Pressure::is_strained() const { return lasting().on_background >= 1; }
 
-Duration Pressure::background_gap() const {
-  return times(std::exp2(lasting_at(clock_.now()).on_background) - 1, kFirstBackgroundGap);
-}
+bool Pressure::is_swamped() const { return strains().at_many > kSwampingStrain; }
 
-Duration Pressure::stretched(Duration usual) const { return times(std::min(1 + on_publishes(), kMostStretch), usual); }
+Duration Pressure::background_gap() const { return times(std::exp2(lasting().on_background) - 1, kFirstBackgroundGap); }
+
+Duration Pressure::stretched(Duration usual) const { return times(std::min(1 + whole(), kMostStretch), usual); }
 
 }  // namespace mosaic::transport

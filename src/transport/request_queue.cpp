@@ -15,7 +15,6 @@ constexpr std::array<Duration, kPriorities> kOverdueAfter = {0ms, 0ms, 50ms, 200
 }  // namespace
 
 void RequestQueue::add(Priority priority, Item item) {
-  meter_.add_request(priority);
   classes_[index_of(priority)].push_back(std::move(item));
   if (!std::exchange(slice_planned_, true)) {
     clock_.post([alive = std::weak_ptr(alive_)] {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 
-#include "runtime/clock.h"
+#include "transport/pressure.h"
 
 namespace mosaic::transport {
 
@@ -27,17 +27,28 @@ class RetryAccount {
     poor,
   };
 
-  explicit RetryAccount(const Clock& clock) : clock_(clock), counted_at_(clock.now()) {}
+  RetryAccount(const Clock& clock, const Pressure& pressure) : clock_(clock), pressure_(pressure), counted_at_(clock.now()) {}
 
   // Whether one extra message may go now. If not, wait and ask again, or give up.
   bool spend(Odds odds) {
     earn(0);
     double& purse = odds == Odds::poor ? for_poor_odds_ : saved_;
-    if (purse < 1 + (odds == Odds::good ? kMostSaved / 3 : 0)) {
+    if ((odds == Odds::best && pressure_.is_swamped()) || purse < 1 + (odds == Odds::good ? kMostSaved / 3 : 0)) {
       return false;
     }
     --purse;
     return true;
+  }
+
+  // For a dearer way that a network with room can take at any time.
+  bool spend_under_pressure(double messages) {
+    if (pressure_.level() == 0) {
+      return true;
+    }
+    earn(0);
+    const bool can_pay = for_poor_odds_ >= messages;
+    for_poor_odds_ -= can_pay ? messages : 0;
+    return can_pay;
   }
 
   // The transport calls this for each reply. Others may give back what they spent on messages that did their job.
@@ -50,6 +61,20 @@ class RetryAccount {
 
   // An extra message got through, and nothing queues: the trouble is loss, and asking again is what cures that.
   void note_rescue() { add(kForEachRescue, 1); }
+
+  // A hedge has brought an answer, which pays it back. It was a rescue only if the first try then stays unanswered:
+  // lateness must never earn more than it has cost.
+  void note_help() {
+    add(1, 0);
+    unexplained_helps_ = std::min(unexplained_helps_ + 1, kMostSaved);
+  }
+  void note_late_reply() { unexplained_helps_ = std::max(unexplained_helps_ - 1, 0.0); }
+  void note_loss() {
+    if (unexplained_helps_ > 0) {
+      --unexplained_helps_;
+      note_rescue();
+    }
+  }
 
   double balance() const { return saved_; }
 
@@ -66,8 +91,10 @@ class RetryAccount {
   }
 
   const Clock& clock_;
+  const Pressure& pressure_;
   double saved_ = kMostSaved;
   double for_poor_odds_ = kMostForPoorOdds;
+  double unexplained_helps_ = 0;
   Time counted_at_;
 };
 

@@ -8,8 +8,8 @@ namespace mosaic::transport {
 struct Rpc::Parts {
   Parts(Runtime& runtime, const NetworkSecret& secret, Address self, Keyring* keyring)
       : clock(runtime.clock),
-        retries(runtime.clock),
         meter(runtime.clock),
+        retries(runtime.clock, meter.pressure()),
         channel(runtime, secret, keyring, self, meter,
                 [this, &network = runtime.network](Contact from, const Frame& frame, std::string_view payload) {
                   // The queue tells of a search's whole wait.
@@ -17,7 +17,6 @@ struct Rpc::Parts {
                       (frame.kind != FrameKind::request || frame.priority != Priority::search)) {
                     note_wait(network.waited());
                   }
-                  meter.add_report(from.address, queue_of(frame.queue), doublings_of(frame.pressure));
                   if (frame.kind == FrameKind::request || frame.kind == FrameKind::reply_receipt) {
                     callee.receive(from, frame, payload);
                   } else {
@@ -31,8 +30,8 @@ struct Rpc::Parts {
   void note_wait(Duration waited) { meter.add_own_wait(std::max(waited, queue.backlog(Priority::search))); }
 
   Clock& clock;
-  RetryAccount retries;
   CongestionMeter meter;
+  RetryAccount retries;
   Channel channel;
   RequestQueue queue;
   Caller caller;
@@ -100,16 +99,16 @@ Duration Rpc::congestion() const { return parts_->meter.congestion(); }
 
 bool Rpc::is_congested() const { return parts_->meter.is_congested(); }
 
-Duration Rpc::latest_path_excess() const { return parts_->meter.latest_excess(); }
-
 const Pressure& Rpc::pressure() const { return parts_->meter.pressure(); }
 
-void Rpc::set_peer_count(size_t peers) { parts_->meter.set_peer_count(peers); }
+void Rpc::set_peer_count(size_t peers) { parts_->meter.pressure().set_peer_count(peers); }
 
 void Rpc::note_wait(Duration waited) { parts_->note_wait(waited); }
 
+void Rpc::note_search(Duration took) { parts_->meter.add_search(took); }
+
 void Rpc::note_call_from(Address caller, Duration round_trip) {
-  parts_->meter.add_round_trip(caller, round_trip, true);
+  parts_->meter.line().add_round_trip(caller, round_trip, true);
 }
 
 void Rpc::set_machines(Machines machines) { parts_->meter.set_machines(std::move(machines)); }

@@ -79,13 +79,13 @@ class Rpc {
   // The queue that has stood for a while here and on this peer's line, or at many other peers. Near zero in a healthy
   // network of any size, even if a few of its peers are slow.
   Duration congestion() const;
-  // Whether work that can wait should. Queues on the way count sooner for this than for `congestion`.
+  // Whether work that can wait should.
   bool is_congested() const;
   const Pressure& pressure() const;
-  // Shows a queue on the line within one round trip, but cannot tell it from a stall or a longer path.
-  Duration latest_path_excess() const;
   // Tells how long something other than a datagram, such as a client's request, waited for this peer's thread.
   void note_wait(Duration waited);
+  // Tells how long a search has taken.
+  void note_search(Duration took);
   // Tells what another peer has measured by calling this one, which then need not call it to know the congestion.
   void note_call_from(Address caller, Duration round_trip);
   // Tells where the neighbours are, so that the queues of one large machine do not pass for congestion.

@@ -26,7 +26,8 @@ void print(std::string_view name, std::string_view bytes) {
 
 void print_datagram() {
   using namespace transport;
-  const Frame frame{.call = 1,
+  const Frame frame{.sent_at = Duration(0x0102030405060708),
+                    .call = 1,
                     .host = 2,
                     .port = 3,
                     .kind = FrameKind::other_level,

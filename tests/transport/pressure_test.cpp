@@ -3,127 +3,155 @@
 #include <gtest/gtest.h>
 
 #include <cmath>
+#include <deque>
 
 #include "runtime/simulated/world.h"
 
 namespace mosaic::transport {
 namespace {
 
+// One queue, of which the peer hears when its requests have passed it.
 class PressureTest : public ::testing::Test {
  protected:
+  static constexpr double kCapacity = 100;
+
+  // A second.
   struct Load {
-    Duration queue{};
-    // A second, if all were let in.
     double lookups = 0;
     double writes = 0;
   };
 
-  // Lookups are shed as doors would shed them. Returns how many came in a second.
-  double bear(Load load, Duration length) {
-    constexpr int kStepsInASecond = 1000;
-    double came = 0;
+  // Returns what got in, and notes the longest queue.
+  Load offer(Load offered, Duration length) {
+    Load admitted;
+    longest = {};
     for (int step = 0; step < length / 1ms; ++step, world.run_for(1ms)) {
+      admitted.lookups += admit(Priority::search, offered.lookups * std::exp2(-pressure.on_searches()));
+      admitted.writes += admit(Priority::write, offered.writes * std::exp2(-pressure.on_publishes()));
+      for (; !queue_.empty() && queue_.front().leaves <= world.now(); queue_.pop_front()) {
+        pressure.count(queue_.front().priority);
+        waited_ = queue_.front().leaves - queue_.front().came;
+        longest = std::max(longest, waited_);
+      }
       if (step % 100 == 0) {
-        pressure.note({.queue = load.queue});
-      }
-      for (lookups_due += load.lookups * std::exp2(-pressure.on_searches()) / kStepsInASecond; lookups_due >= 1;
-           --lookups_due) {
-        pressure.pace().count(true);
-        ++came;
-      }
-      for (writes_due += load.writes / kStepsInASecond; writes_due >= 1; --writes_due) {
-        pressure.pace().count(false);
+        const double strain = pressure.strain_of(queue_.empty() ? 0us : waited_, 0us);
+        pressure.note({.at_worst = strain, .at_many = strain});
       }
     }
-    return came / std::chrono::duration<double>(length).count();
+    const double seconds = std::chrono::duration<double>(length).count();
+    return {.lookups = admitted.lookups / seconds, .writes = admitted.writes / seconds};
   }
 
-  // The network carries 100 lookups a second at this peer, and is offered ten times as many.
-  void flood() {
-    double came = 0;
-    for (int spell = 0; spell < 100; ++spell) {
-      came = bear({.queue = came > 100 ? 120ms : 30ms, .lookups = 1000}, 200ms);
+  void bear(Pressure::Strains strains, Duration length) {
+    for (const Time end = world.now() + length; world.now() < end; world.run_for(100ms)) {
+      pressure.note(strains);
     }
   }
 
   simulated::World world{1};
   Pressure pressure{world.clock()};
-  double lookups_due = 0;
-  double writes_due = 0;
+  Duration longest{};
+
+ private:
+  struct Request {
+    Priority priority;
+    Time came;
+    Time leaves;
+  };
+
+  int admit(Priority priority, double rate) {
+    int count = 0;
+    for (double& due = due_[priority] += rate / 1000; due >= 1; --due, ++count) {
+      const Time free_at = queue_.empty() ? world.now() : queue_.back().leaves;
+      queue_.push_back({priority, world.now(), free_at + (Duration(1s) / static_cast<int>(kCapacity))});
+    }
+    return count;
+  }
+
+  std::map<Priority, double> due_;
+  std::deque<Request> queue_;
+  Duration waited_{};
 };
 
-TEST_F(PressureTest, ShortQueuesShedNothingAtAnyRate) {
-  EXPECT_NEAR(bear({.queue = 20ms, .lookups = 50'000}, 5s), 50'000, 1);
+TEST_F(PressureTest, ShortQueuesShedNothing) {
+  EXPECT_NEAR(offer({.lookups = 90}, 10s).lookups, 90, 0.2);
   EXPECT_EQ(pressure.on_publishes(), 0);
   EXPECT_EQ(pressure.background_gap(), 0s);
   EXPECT_EQ(pressure.stretched(1s), 1s);
 }
 
-TEST_F(PressureTest, BackgroundWorkAndPublishesYieldBeforeSearches) {
-  EXPECT_NEAR(bear({.queue = 45ms, .lookups = 100}, 10s), 100, 1);
-  EXPECT_GT(pressure.on_publishes(), 2);
-  EXPECT_GT(pressure.background_gap(), 1s);
-  EXPECT_GT(pressure.stretched(1s), 3s);
+TEST_F(PressureTest, AFloodIsShedDownToTheCapacityAndAllPassSoonAfterIt) {
+  for (const double times : {2, 10, 30}) {
+    offer({.lookups = times * kCapacity}, 10s);
+    EXPECT_GT(offer({.lookups = times * kCapacity}, 20s).lookups, 0.85 * kCapacity) << times;
+    EXPECT_LT(longest, 500ms) << times;
+    EXPECT_GT(pressure.background_gap(), 1s);
+    offer({.lookups = 0.6 * kCapacity}, 5s);
+    EXPECT_NEAR(offer({.lookups = 0.6 * kCapacity}, 20s).lookups, 0.6 * kCapacity, 0.2) << times;
+  }
 }
 
-TEST_F(PressureTest, ALargeNetworkBearsShorterQueues) {
-  bear({.queue = 10ms}, 3s);
-  EXPECT_FALSE(pressure.has_lasted());
+TEST_F(PressureTest, PublishesKeepTheirShareOfAFlood) {
+  offer({.lookups = 750, .writes = 250}, 10s);
+  const Load admitted = offer({.lookups = 750, .writes = 250}, 20s);
+  EXPECT_NEAR(admitted.writes / (admitted.lookups + admitted.writes), 0.25, 0.07);
+}
+
+TEST_F(PressureTest, TheKindThatFloodsIsShedFirst) {
+  offer({.lookups = 30, .writes = 1000}, 10s);
+  const Load admitted = offer({.lookups = 30, .writes = 1000}, 20s);
+  EXPECT_GT(admitted.lookups / 30, 6 * admitted.writes / 1000);
+  offer({.lookups = 1000, .writes = 10}, 10s);
+  EXPECT_GT(offer({.lookups = 1000, .writes = 10}, 20s).writes, 2.5);
+}
+
+TEST_F(PressureTest, ALargeNetworkBearsShorterWaitsForThreadsButNotForLines) {
+  EXPECT_LT(pressure.strain_of(0ms, 10ms), 1);
   pressure.set_peer_count(4800);
-  bear({.queue = 10ms}, 3s);
-  EXPECT_TRUE(pressure.has_lasted());
+  EXPECT_GT(pressure.strain_of(0ms, 10ms), 1);
+  EXPECT_LT(pressure.strain_of(10ms, 0ms), 1);
 }
 
-TEST_F(PressureTest, TheQueuesOfCoresThatAreHalfIdleHoldBackOnlyWhatCanWait) {
+TEST_F(PressureTest, TheQueuesOfCoresThatAreNearlyFullHoldBackOnlyWhatCanWait) {
   pressure.set_peer_count(60'000);
-  EXPECT_NEAR(bear({.queue = 1ms, .lookups = 20}, 30s), 20, 0.1);
+  bear({.at_many = pressure.strain_of(0ms, 2ms)}, 30s);
   EXPECT_EQ(pressure.on_publishes(), 0);
   EXPECT_TRUE(pressure.is_strained());
   EXPECT_GT(pressure.background_gap(), 1s);
+}
+
+TEST_F(PressureTest, AQueueHereAloneLeavesNoTrace) {
+  bear({.here = 10}, 10s);
+  EXPECT_GT(pressure.on_searches(), 5);
+  bear({}, 100ms);
+  EXPECT_EQ(pressure.on_searches(), 0);
 }
 
 TEST_F(PressureTest, TheStrainOutlastsALull) {
-  bear({.queue = 40ms}, 2s);
+  bear({.at_many = 0.8}, 1s);
   bear({}, 2s);
-  EXPECT_EQ(pressure.on_publishes(), 0);
   EXPECT_TRUE(pressure.is_strained());
-  bear({}, 2s);
+  bear({}, 6s);
   EXPECT_FALSE(pressure.is_strained());
 }
 
-TEST_F(PressureTest, SearchesAllPassAsSoonAsAFloodEnds) {
-  flood();
-  bear({.lookups = 60}, 1s);
-  EXPECT_NEAR(bear({.lookups = 60}, 2s), 60, 1);
-}
-
-TEST_F(PressureTest, AmongFewPeersSoDoPublishesWithinFiveSecondsOfTheUsualLoad) {
-  flood();
-  ASSERT_GT(pressure.on_publishes(), 4);
-  bear({.queue = 10ms, .lookups = 50}, 5s);
-  EXPECT_EQ(pressure.on_publishes(), 0);
-}
-
-TEST_F(PressureTest, AFloodThatComesBackIsShedBeforeAnyQueueShows) {
-  flood();
-  bear({.lookups = 30}, 10s);
-  EXPECT_LT(bear({.lookups = 1000}, 1s), 250);
-}
-
-TEST_F(PressureTest, APaceThatIsTooLowRises) {
-  flood();
-  bear({.lookups = 1000}, 25s);
-  EXPECT_NEAR(bear({.lookups = 1000}, 1s), 1000, 1);
-}
-
-TEST_F(PressureTest, AFloodOfPublishesTeachesNoPace) {
-  bear({.queue = 60ms, .lookups = 10, .writes = 100}, 20s);
-  bear({}, 1s);
-  EXPECT_NEAR(bear({.lookups = 1000}, 1s), 1000, 1);
+TEST_F(PressureTest, APeerThatSeesNoQueueTakesTheLevelOfMostOthers) {
+  const auto hear = [this](uint32_t pressed) {
+    for (int step = 0; step < 30; ++step) {
+      for (uint32_t peer = 0; peer < 7; ++peer) {
+        pressure.hear_level({.host = peer}, peer < pressed ? 4 : 0);
+      }
+      bear({}, 100ms);
+    }
+  };
+  hear(3);
+  EXPECT_EQ(pressure.level(), 0);
+  hear(4);
+  EXPECT_GT(pressure.level(), 3);
 }
 
 TEST_F(PressureTest, AllEbbsAtAPeerThatHearsNothingMore) {
-  flood();
+  offer({.lookups = 10 * kCapacity}, 20s);
   world.run_for(30s);
   EXPECT_EQ(pressure.on_publishes(), 0);
   EXPECT_EQ(pressure.background_gap(), 0s);

@@ -1,9 +1,7 @@
 #include <deque>
 
-#include "tests/open_bug.h"
 #include "tests/transport/pair.h"
 #include "transport/channel.h"
-#include "transport/congestion_meter.h"
 
 namespace mosaic::transport {
 namespace {
@@ -98,9 +96,9 @@ class LongerPath : public Pair {
     }
   }
 
-  // Each gets five writes and a heartbeat a second. Returns the highest congestion.
-  Duration work_for(Duration length) {
-    Duration highest{};
+  // Each gets five writes and a heartbeat a second. Returns the highest pressure.
+  double work_for(Duration length) {
+    double highest = 0;
     for (int step = 0; step < length / 200ms; ++step, world.run_for(200ms)) {
       for (Rpc& neighbour : neighbours) {
         calls.push_back(
@@ -110,7 +108,7 @@ class LongerPath : public Pair {
               client.start(neighbour.self(), kHeartbeat, "", {.resend = false}, [](const std::optional<Reply>&) {}));
         }
       }
-      highest = std::max(highest, client.congestion());
+      highest = std::max(highest, client.pressure().on_publishes());
     }
     return highest;
   }
@@ -131,120 +129,10 @@ TEST_F(LongerPath, ResendsOfWhatWasOnlyLateAreNoSignOfAQueue) {
     world.fabric().set_all_links({.delay = 110ms});
     hold = held;
     const uint64_t resent = client.counters().datagrams_resent;
-    EXPECT_LT(work_for(60s), 3ms) << held;
+    EXPECT_EQ(work_for(60s), 0) << held;
     EXPECT_GT(client.counters().datagrams_resent - resent, 2 * RetryAccount::kMostSaved) << held;
     EXPECT_FALSE(client.is_congested()) << held;
   }
-}
-
-TEST_F(LongerPath, ThatAlsoLosesMuchIsAQueueThatOverflows) {
-  work_for(5s);
-  world.fabric().set_all_links({.delay = 110ms});
-  world.fabric().set_filter([this](Address, Address, std::string_view datagram) {
-    return datagram.size() < write.size() || world.random().chance(0.5);
-  });
-  EXPECT_GT(work_for(20s), 100ms);
-}
-
-class Signal : public ::testing::Test {
- protected:
-  // Once a second, as heartbeats are. `of` gives each peer's queue delay and round trip.
-  void hear(int seconds, const std::function<std::pair<Duration, Duration>(uint32_t peer)>& of) {
-    for (int second = 0; second < seconds; ++second, world.run_for(1s)) {
-      for (uint32_t peer = 0; peer < peers; ++peer) {
-        meter.add_own_wait(0us);
-        meter.add_report({.host = peer}, of(peer).first);
-        meter.add_round_trip({.host = peer}, of(peer).second, true);
-      }
-    }
-  }
-
-  simulated::World world{1};
-  CongestionMeter meter{world.clock()};
-  uint32_t peers = 3;
-};
-
-TEST_F(Signal, OneSlowPeerDoesNotMoveItAndTwoOfThreeDo) {
-  hear(5, [](uint32_t) { return std::pair(0ms, 200ms); });
-  hear(5, [](uint32_t peer) { return peer == 0 ? std::pair(900ms, 900ms) : std::pair(0ms, 200ms); });
-  EXPECT_EQ(meter.congestion(), 0ms);
-  hear(3, [](uint32_t peer) { return std::pair(peer < 2 ? 100ms : 0ms, 200ms); });
-  EXPECT_EQ(meter.congestion(), 100ms);
-  world.run_for(3s);
-  EXPECT_EQ(meter.congestion(), 0ms);
-}
-
-TEST_F(Signal, OneLargeMachineDoesNotMoveItAndAllMachinesDo) {
-  constexpr uint32_t kOnLargeMachine = 8;
-  peers = kOnLargeMachine + 2;
-  Machines machines;
-  for (uint32_t peer = 0; peer < peers; ++peer) {
-    machines[{.host = peer}] = peer < kOnLargeMachine ? 0 : peer;
-  }
-  meter.set_machines(machines);
-  hear(5, [](uint32_t) { return std::pair(0ms, 20ms); });
-  hear(3, [](uint32_t peer) { return peer < kOnLargeMachine ? std::pair(900ms, 900ms) : std::pair(0ms, 20ms); });
-  EXPECT_EQ(meter.congestion(), 0ms);
-  EXPECT_FALSE(meter.is_congested());
-  hear(3, [](uint32_t) { return std::pair(100ms, 20ms); });
-  EXPECT_EQ(meter.congestion(), 100ms);
-}
-
-// A witness hears from the holders, but may itself have called only the peers of the slow machine.
-TEST_F(Signal, APeerDoesNotReportOneMachinesQueueAsItsOwn) {
-  meter.set_machines({{{.host = 0}, 0}, {{.host = 1}, 0}, {{.host = 2}, 2}, {{.host = 3}, 3}});
-  const auto report_after_calling = [&](uint32_t count) {
-    peers = count;
-    hear(5, [](uint32_t) { return std::pair(0ms, 20ms); });
-    hear(3, [](uint32_t peer) { return std::pair(0ms, peer < 2 ? 1500ms : 20ms); });
-    return meter.report();
-  };
-  ASSERT_EQ(report_after_calling(4), 0ms);
-  expect_open_bug("witness-reports-a-slow-machines-queue", report_after_calling(2) == 0ms);
-}
-
-TEST_F(Signal, AQueueOnTheWayShowsAndALongerPathIsExcusedInTheEnd) {
-  hear(5, [](uint32_t) { return std::pair(0ms, 20ms); });
-  hear(3, [](uint32_t) { return std::pair(0ms, 620ms); });
-  EXPECT_GT(meter.congestion(), 300ms);
-  hear(30, [](uint32_t) { return std::pair(0ms, 620ms); });
-  EXPECT_EQ(meter.congestion(), 0ms);
-}
-
-// The replies in a thawed peer's socket have waited for the whole freeze by the calendar, but not by its clock.
-TEST_F(Signal, RepliesThatSeemOlderThanTheirCallsLeaveTheDoorOpen) {
-  constexpr Duration kFrozenFor = 30s;
-  hear(5, [](uint32_t) { return std::pair(0ms, 20ms); });
-  hear(1, [&](uint32_t) { return std::pair(0ms, 20ms - kFrozenFor); });
-  for (int minute = 1; minute <= 10; ++minute) {
-    hear(60, [](uint32_t) { return std::pair(0ms, 20ms); });
-    EXPECT_EQ(meter.congestion() / 1ms, 0) << "minute " << minute;
-    EXPECT_FALSE(meter.is_congested());
-  }
-}
-
-TEST_F(Signal, AShortQueueOnTheWayClosesTheDoorOnlyOnceItOverflows) {
-  hear(5, [](uint32_t) { return std::pair(0ms, 20ms); });
-  hear(3, [](uint32_t) { return std::pair(0ms, 170ms); });
-  EXPECT_TRUE(meter.is_congested());
-  EXPECT_EQ(meter.congestion(), 0ms);
-  for (int delivery = 0; delivery < 64; ++delivery) {
-    meter.add_delivery(delivery % 3 == 0);
-  }
-  EXPECT_GT(meter.congestion(), 100ms);
-}
-
-TEST_F(Signal, AShortQueueOnTheWayIsReportedAndALongerPathIsNot) {
-  hear(5, [](uint32_t) { return std::pair(0ms, 1ms); });
-  for (int second = 0; second < 5; ++second) {
-    hear(1, [](uint32_t) { return std::pair(0ms, 150ms); });
-    EXPECT_EQ(meter.report(), 0ms);
-  }
-  hear(3, [](uint32_t) { return std::pair(0ms, 1ms); });
-  for (const Duration trip : {60ms, 110ms, 70ms, 120ms}) {
-    hear(1, [&](uint32_t) { return std::pair(0ms, trip); });
-  }
-  EXPECT_GT(meter.report(), 50ms);
 }
 
 TEST(Tables, HoldEveryPeerOfTheLargestNetwork) {

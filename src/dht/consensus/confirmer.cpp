@@ -84,8 +84,7 @@ void Confirmer::ask_again_after(Round& round, Duration wait) {
   round.again.set(std::min(context_.now() + wait, round.give_up_at), [this, &round, wait] {
     release_waiters(round, context_.now() >= round.give_up_at);
     if (!round.waiters.empty()) {
-      const bool is_paid = context_.rpc.retries().spend(transport::RetryAccount::Odds::best);
-      ask_again_after(round, std::max(is_paid ? ask(round, true) : 0s, kPatienceGrowsBy * wait));
+      ask_again_after(round, std::max(ask(round, true), kPatienceGrowsBy * wait));
     }
   });
 }
@@ -122,7 +121,7 @@ std::optional<Duration> Confirmer::usual_time() const {
   return longest;
 }
 
-Duration Confirmer::ask(Round& round, bool everyone) {
+Duration Confirmer::ask(Round& round, bool is_repeat) {
   std::map<Key, const Replica*> open;
   for (const Waiter& waiter : round.waiters) {
     for (const Key key : waiter.open) {
@@ -142,9 +141,9 @@ Duration Confirmer::ask(Round& round, bool everyone) {
   for (const auto& [first, replica] : open) {
     const Config& config = replica->config();
     std::vector<const Member*> voters = quickest_first(config, round.vouched[{config.range, config.epoch}]);
-    if (!everyone) {
-      voters.resize(std::min(voters.size(), config.majority() - (replica->me()->votes ? 1 : 0)));
-    }
+    const size_t heard = round.vouched[{config.range, config.epoch}].size() + (replica->me()->votes ? 1 : 0);
+    // Those that are late have dropped in the ranking.
+    voters.resize(std::min(voters.size(), config.majority() - std::min(heard, config.majority()) + (is_repeat ? 1 : 0)));
     for (const Member* voter : voters) {
       Message& message = messages.try_emplace(voter->peer.incarnation, voter->peer.contact()).first->second;
       *message.question.add_claims() = range_epoch(config);
@@ -153,8 +152,11 @@ Duration Confirmer::ask(Round& round, bool everyone) {
   }
   Duration longest{};
   for (auto& [run, message] : messages) {
+    if (is_repeat && !context_.rpc.retries().spend(transport::RetryAccount::Odds::best)) {
+      break;
+    }
     unanswered_since_.try_emplace(run, context_.now());
-    longest = std::max(longest, everyone ? 0s : context_.rpc.round_trip(message.to.address).value_or(0s));
+    longest = std::max(longest, context_.rpc.round_trip(message.to.address).value_or(0s));
     const auto on_reply = [this, &round, voter = message.to,
                            claims = std::move(message.claims)](const std::optional<transport::Reply>& reply) {
       if (reply) {

@@ -47,8 +47,9 @@ class Confirmer {
   };
 
   Task<> run_round();
-  // Asks only as many voters as a majority needs, or else all that have not vouched. Returns how long they may take.
-  Duration ask(Round& round, bool everyone);
+  // Asks as many voters as a majority still needs. A repeat asks one more, and the account pays for each. Returns how
+  // long they may take.
+  Duration ask(Round& round, bool is_repeat);
   void ask_again_after(Round& round, Duration wait);
   std::vector<const Member*> quickest_first(const Config& config, const std::set<Incarnation>& vouched) const;
   void hear(Round& round, transport::Contact voter, const std::vector<EpochOfRange>& claims,

@@ -11,7 +11,7 @@
 namespace mosaic::dht {
 
 // The door. Under pressure it turns away a share of new work, whole and before any of it is done.
-// A share binds even at a peer that runs one search in 12 s, where a limit could not. Publishes yield first.
+// A share binds even at a peer that runs one search in 12 s, where a limit could not.
 //
 // `client_share` is the part of this peer's load that would be left if no client asked more than this request's does.
 // A request is judged as if only that part were there, so a flood shuts the door only on its own client.
@@ -34,8 +34,9 @@ class Admission {
   Task<Ticket> admit_search(Time deadline = Time::max(), double client_share = 1);
   // It may wait a few seconds for queues to shorten, so that a bulk publisher is slowed down and not sent errors.
   Task<Ticket> admit_write(Time deadline, double client_share = 1);
-  // A removal is small and may be urgent, so it yields to nothing.
-  Ticket admit_removal(double client_share = 1);
+  // A removal may be urgent, so no queue refuses it. Beside others it waits as a publish does.
+  Task<Ticket> admit_removal(Time deadline, double client_share = 1);
+  bool is_shedding() const { return rpc_.pressure().has_lasted(); }
   // Whether background work is slow on purpose, as it is for a while after an overload.
   bool holds_background_back() const;
   // Takes on only as many requests at once as the link can send in time. Zero is no limit.
@@ -47,33 +48,22 @@ class Admission {
  private:
   // The pressure that a request withstands. Each step halves the share of those that do.
   double draw_lot(double client_share);
-  double pressure_on_searches() const;
+  bool is_quiet_enough_beside(size_t writes) const;
+  Time last_moment_to_write(Time deadline) const;
+  bool is_one_of_few(size_t running) const;
   bool has_room_for_search(double client_share) const;
-  bool is_wary_of_search(double client_share) const;
-  bool has_room_for_write(double client_share, Duration waited_in_calm) const;
-  bool is_refusing_searches(double client_share) const;
-  // How many have lately been running, on average over time. So a steady load becomes usual, in batches or not.
-  double usual_searches() const;
-  void before_searches_change();
-  // Whether far more searches run here than did a moment ago, beyond the few that may meet by chance.
-  bool is_surge(size_t by_chance) const;
   Task<Ticket> wait_for_room(Time deadline, double client_share);
-  size_t writes_in_flight() const { return writes_ + waiting_writes_ + removals_; }
+  size_t writes_in_flight() const { return writes_ + waiting_writes_ + removals_ + waiting_removals_; }
   bool fills_upload(size_t requests, uint64_t bytes_per_second_each) const;
 
   Clock& clock_;
   Random& random_;
   transport::Rpc& rpc_;
   size_t searches_ = 0;
-  double usual_before_change_ = 0;
-  Time searches_changed_at_{};
-  size_t waiting_searches_ = 0;
-  Time swamped_at_ = Time::min();
   size_t writes_ = 0;
-  Time search_refused_at_ = Time::min();
-  double share_of_refused_client_ = 1;
   size_t waiting_writes_ = 0;
   size_t removals_ = 0;
+  size_t waiting_removals_ = 0;
   WriteWindow window_;
   uint64_t upload_bytes_per_second_ = 0;
   Counters counters_;

@@ -22,7 +22,7 @@ constexpr Duration kLimitHolds = 30s;
 }  // namespace
 
 double WriteWindow::first_size() const {
-  return static_cast<double>(std::max<size_t>(kFirstOfAllPeers / pressure_.peer_count(), 1));
+  return static_cast<double>(std::max<size_t>(kFirstOfAllPeers / pressure_.peer_count(), 2));
 }
 
 bool WriteWindow::has_room(size_t running, Duration waited_in_calm) const {

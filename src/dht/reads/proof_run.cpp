@@ -197,10 +197,9 @@ void ProofRun::wait_for_clocks(Time until) {
   // When everything is late, more questions would only make it later.
   const auto look = [this] {
     const Time now = context_.clock.now();
-    const Time expected = std::min(clocks_due_ + (kQueuesInWait * context_.rpc.latest_path_excess()), confirm_at_);
     const Time congested = std::min(clocks_due_, confirm_at_) + (kQueuesInWait * context_.rpc.congestion());
     const Time last_heard = heard_.empty() ? clocks_due_ : heard_.back().heard_at;
-    const Time due = std::max({expected, congested, verdict_ ? now : last_heard + kExtraWaitWhileReading});
+    const Time due = std::max({congested, verdict_ ? now : last_heard + kExtraWaitWhileReading});
     due > now ? wait_for_clocks(due) : stop_waiting_for_clocks();
   };
   // If this peer was itself held up, the notes are waiting in its socket. The second timer lets them in first.
@@ -210,7 +209,10 @@ void ProofRun::wait_for_clocks(Time until) {
 void ProofRun::stop_waiting_for_clocks() {
   if (judge()) {
     takes_leases_ = false;
-    context_.clocks.note_shortage();
+    // Under pressure the clocks are late as all are, and confirming later searches too would treble their cost.
+    if (context_.rpc.pressure().level() == 0) {
+      context_.clocks.note_shortage();
+    }
   }
   recheck_unproven();
   end_if_settled();
@@ -224,6 +226,10 @@ void ProofRun::recheck_unproven() {
       continue;
     }
     --unproven_;
+    has_failed_ = has_failed_ || !context_.rpc.retries().spend_under_pressure(1);
+    if (has_failed_) {
+      continue;
+    }
     std::string question;
     append(question, one.note.admissions.value_or(0));
     for (const Key key : std::span(keys_).subspan(one.first_key, one.key_count)) {

@@ -25,6 +25,7 @@ constexpr int kPatiencesInCallTimeout = 8;
 constexpr int kQueuesBeforeHedge = 4;
 // A peer that is wrongly listed as gone denies it sooner.
 constexpr Duration kSurelyGoneAfter = 5s;
+constexpr Duration kLateInAFlood = 700ms;
 constexpr size_t kMaxRequestBytes = size_t{64} * 1024;
 constexpr size_t kQuestionHeaderBytes = 11;
 // Room for a search's first round, since growing to it would allocate and copy eight times.
@@ -266,6 +267,12 @@ void ReadRun::note_unable(Read& read, PeerId holder) const {
 }
 
 void ReadRun::end_if_hopeless(uint32_t read) {
+  // A search that a flood has made late would only keep the queues full for those that come after it.
+  if (proof_ && !reads_[read].ended && context_.rpc.pressure().is_swamped() &&
+      context_.clock.now() > began_ + kLateInAFlood) {
+    end(read, std::nullopt);
+    return;
+  }
   if (!is_hopeless(reads_[read])) {
     return;
   }
@@ -550,10 +557,15 @@ void ReadRun::send(uint32_t index, Duration patience, bool in_volley) {
       if (in_volley ? in_time && !volley->has_replies() : !for_voters) {
         context.latency.measured(holder, took);
       }
+      if (!in_time) {
+        context.rpc.retries().note_late_reply();
+      }
       if (run) {
         // The empty body of a `busy` declines every read.
         run->on_reply(index, reply->from, reply->body);
       }
+    } else {
+      context.rpc.retries().note_loss();
     }
     context.calls.erase(call);
   };
@@ -635,7 +647,7 @@ void ReadRun::take_reply(uint32_t index, Incarnation from, std::string_view repl
     proof_->hear(*stage, *attempt.holder, from, note, keys_answered_);
   }
   if (has_helped && attempt.is_paid && !context_.rpc.is_congested()) {
-    context_.rpc.retries().note_rescue();
+    context_.rpc.retries().note_help();
   } else if (!has_helped && has_declined && attempt.holder) {
     context_.latency.failed(*attempt.holder);
   }

@@ -14,6 +14,9 @@
 
 namespace mosaic::dht {
 
+// What a peer sends for one confirmation.
+inline constexpr double kDatagramsToConfirm = 3;
+
 struct ServiceQuestion {
   ServiceId service{};
   Question question;
@@ -95,6 +98,7 @@ class ReadServer {
   void append_route(Key key, std::string& out);
 
   SpareCores& spare_cores_;
+  transport::Rpc& rpc_;
   Directory& directory_;
   ReplicaView& replicas_;
   const Timekeeping& time_;

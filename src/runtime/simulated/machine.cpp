@@ -29,7 +29,7 @@ std::optional<Duration> Line::carry(Way way, size_t datagram_bytes, Duration aft
   if (bytes > quality_.mtu || queue.backlog() - after > quality_.longest_queue || random.chance(quality_.loss)) {
     return std::nullopt;
   }
-  return queue.serve(bytes, after) + quality_.delay;
+  return queue.serve(std::max(bytes, quality_.least_bytes), after) + quality_.delay;
 }
 
 }  // namespace mosaic::simulated

@@ -39,6 +39,8 @@ class Line {
     double bytes_per_second_down = 0;
     // A datagram that would wait longer is dropped.
     Duration longest_queue = 500ms;
+    // Smaller packets take as long as one of this size.
+    size_t least_bytes = 0;
     // These two apply each way.
     double loss = 0;
     Duration delay{};

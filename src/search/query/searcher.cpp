@@ -110,7 +110,7 @@ Task<Outcome<SearchAnswer>> Searcher::search(Query query) {
   Outcome<SearchAnswer> answer = co_await search_all(&query, &attempt, std::move(ticket));
   stopwatch.note("compared");
   if (const Time last_moment = deadline - kTimeToAnswer; !co_await query.proof->holds(last_moment)) {
-    if (runtime_.clock.now() >= last_moment) {
+    if (runtime_.clock.now() >= last_moment || admission_.is_shedding()) {
       co_return Failure{.kind = Failure::Kind::busy,
                         .message =
                             "too few peers answered in time to show that the results are current; try again, or "

@@ -42,7 +42,7 @@ Reading reading_of(const OwnState& own, const std::optional<std::string>& name) 
 }  // namespace
 
 Task<Outcome<Removal>> Remover::remove(Target target, WriteLimit limit) {
-  const dht::Ticket ticket = dht_.admission().admit_removal(limit.client_share);
+  const dht::Ticket ticket = co_await dht_.admission().admit_removal(limit.deadline, limit.client_share);
   if (!ticket) {
     co_return refusal(ticket);
   }
@@ -50,7 +50,7 @@ Task<Outcome<Removal>> Remover::remove(Target target, WriteLimit limit) {
 }
 
 Task<Outcome<Removal>> Remover::remove_named(std::string name, WriteLimit limit) {
-  const dht::Ticket ticket = dht_.admission().admit_removal(limit.client_share);
+  const dht::Ticket ticket = co_await dht_.admission().admit_removal(limit.deadline, limit.client_share);
   if (!ticket) {
     co_return refusal(ticket);
   }

@@ -3,6 +3,7 @@
 
 #include "dht/directory/copy_counter.h"
 #include "dht/placement/config_draft.h"
+#include "dht/routing_methods.h"
 #include "tests/dht/replication/crowded_machines.h"
 #include "tests/dht/replication/test_network.h"
 #include "tests/open_bug.h"
@@ -429,10 +430,16 @@ TEST(Teams, AClientShedsSearchesWhileTheHoldersAreCongested) {
   TestPeer& client = network.add_client();
   network.world.run_for(20s);
   EXPECT_TRUE(network.world.run(client.dht().admission().admit_search()));
-  network.world.fabric().set_all_links({.delay = 400ms});
-  network.world.run_for(20s);
+  for (const Time end = network.world.now() + 5s; network.world.now() < end; network.world.run_for(40ms)) {
+    for (size_t holder = 0; holder < kPeers; ++holder) {
+      transport::Rpc& rpc = network.peers[holder].running->rpc;
+      rpc.note_wait(400ms);
+      const transport::Contact other = network.peers[network.world.random().below(kPeers)].running->rpc.self();
+      std::ignore = rpc.start(other, kReadMethod, "", {}, [](const std::optional<transport::Reply>&) {});
+    }
+  }
+  client.running->rpc.note_wait(0ms);
   EXPECT_FALSE(network.world.run(client.dht().admission().admit_search()));
-  network.world.fabric().set_all_links({});
   network.world.run_for(15s);
   EXPECT_TRUE(network.world.run(client.dht().admission().admit_search()));
 }

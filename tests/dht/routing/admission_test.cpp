@@ -15,10 +15,11 @@ class AdmissionTest : public ::testing::Test {
       rpc.note_wait(delay);
     }
   }
+  // At once, since the queue ends while they wait.
   int searches_admitted_of_100() {
     int admitted = 0;
     for (int search = 0; search < 100; ++search) {
-      admitted += world.run(admission.admit_search()) ? 1 : 0;
+      admitted += world.run(admission.admit_search(host.clock().now())) ? 1 : 0;
     }
     return admitted;
   }
@@ -40,7 +41,7 @@ TEST_F(AdmissionTest, AnUploadLimitBoundsSearchesAndPublishesButNotRemovals) {
   EXPECT_TRUE(running[0] && running[1] && running[2]);
   EXPECT_FALSE(world.run(admission.admit_search()));
   EXPECT_FALSE(world.run(admission.admit_write(Time::max())));
-  EXPECT_TRUE(admission.admit_removal());
+  EXPECT_TRUE(world.run(admission.admit_removal(Time::max())));
   running.clear();
   EXPECT_TRUE(world.run(admission.admit_search()));
 }
@@ -73,7 +74,7 @@ TEST_F(AdmissionTest, InALargeNetworkABulkOfWritesGetsInOnceTheFirstFewHaveMadeN
     writes.spawn(enter(&admission, &running));
   }
   world.run_for(1500ms);
-  EXPECT_EQ(running.size(), 1);
+  EXPECT_EQ(running.size(), 2);
   world.run_for(1s);
   EXPECT_EQ(running.size(), 100);
   EXPECT_EQ(admission.counters().writes_refused, 0);
@@ -89,40 +90,13 @@ TEST_F(AdmissionTest, AFloodShutsTheDoorOnlyOnItsOwnClient) {
   }
   queue_stands(150ms, 1s);
   EXPECT_EQ(searches_admitted_of_100(), 0);
-  EXPECT_FALSE(admission.admit_removal());
+  EXPECT_FALSE(world.run(admission.admit_removal(Time::max())));
   constexpr double kModest = 0.003;
   for (int search = 0; search < 100; ++search) {
     EXPECT_TRUE(world.run(admission.admit_search(host.clock().now(), kModest)));
   }
   EXPECT_TRUE(world.run(admission.admit_write(host.clock().now(), kModest)));
-  EXPECT_TRUE(admission.admit_removal(kModest));
-}
-
-TEST_F(AdmissionTest, SlowSearchesBesideRefusedOnesHoldTheNextFloodBackButNoBurst) {
-  const auto enter = [](Admission* door, std::vector<Ticket>* tickets) -> Task<> {
-    if (Ticket ticket = co_await door->admit_search()) {
-      tickets->push_back(std::move(ticket));
-    }
-  };
-  const auto run_up_to = [&](size_t most, Duration length, Duration gap = {}) {
-    std::vector<Ticket> running;
-    TaskScope searches;
-    for (size_t asked = 0; asked < most; ++asked) {
-      searches.spawn(enter(&admission, &running));
-      world.run_for(gap);
-    }
-    world.run_for(length);
-    return running.size();
-  };
-  EXPECT_EQ(run_up_to(100, 2s), 100);
-  world.run_for(25s);
-  EXPECT_EQ(run_up_to(600, 2s, 1ms), 512);
-  world.run_for(18s);
-  EXPECT_EQ(run_up_to(16, 300ms), 16);
-  world.run_for(8s);
-  EXPECT_EQ(run_up_to(50, 300ms, 5ms), 2);
-  world.run_for(10s);
-  EXPECT_EQ(run_up_to(50, 300ms, 5ms), 50);
+  EXPECT_TRUE(world.run(admission.admit_removal(Time::max(), kModest)));
 }
 
 TEST_F(AdmissionTest, AStallThatDrainsRefusesNothing) {
@@ -150,7 +124,7 @@ TEST_F(AdmissionTest, APeerWithLittleToDoBearsAQueueThatOthersCause) {
 }
 
 TEST_F(AdmissionTest, ASlightQueueThatPassesRefusesNothing) {
-  queue_stands(95ms, 200ms);
+  queue_stands(150ms, 200ms);
   int admitted = 0;
   const auto search = [](Admission* door, int* count) -> Task<> { *count += co_await door->admit_search() ? 1 : 0; };
   for (int asked = 0; asked < 20; ++asked) {
@@ -194,15 +168,12 @@ TEST_F(AdmissionTest, AFewLookupsASecondAreEnoughToCloseAndOpenIt) {
   EXPECT_EQ(searches_admitted_of_100(), 100);
 }
 
-TEST_F(AdmissionTest, WritesWaitWhileSearchesStillPass) {
-  queue_stands(70ms, 1s);
-  std::optional<bool> admitted;
-  writes.spawn(write(&admitted));
-  queue_stands(70ms, 1s);
-  EXPECT_EQ(searches_admitted_of_100(), 100);
-  EXPECT_EQ(admitted, std::nullopt);
-  queue_stands(100us, 200ms);
-  EXPECT_EQ(admitted, true);
+TEST_F(AdmissionTest, ASecondWriteDoesNotWaitForTheFirst) {
+  rpc.set_peer_count(60'000);
+  const Ticket first = world.run(admission.admit_write(Time::max()));
+  const Time asked_at = world.now();
+  EXPECT_TRUE(world.run(admission.admit_write(Time::max())));
+  EXPECT_EQ(world.now(), asked_at);
 }
 
 TEST_F(AdmissionTest, FurtherWritesWaitWhileSearchesAndTheFirstWritesPass) {
@@ -225,28 +196,6 @@ TEST_F(AdmissionTest, ALoneWriteIsNotKeptOutForEver) {
   writes.spawn(write(&admitted));
   queue_stands(70ms, 4s);
   EXPECT_EQ(admitted, true);
-}
-
-TEST_F(AdmissionTest, BatchesOfSearchesKeepWritesWaitingOnlyUntilTheyAreUsual) {
-  for (const size_t size : {2, 4, 8, 100}) {
-    const auto write_passes_beside_a_batch = [&] {
-      std::vector<Ticket> batch;
-      while (batch.size() < size) {
-        batch.push_back(world.run(admission.admit_search()));
-      }
-      world.run_for(10ms);
-      const Ticket first = world.run(admission.admit_write(host.clock().now()));
-      const bool passes = static_cast<bool>(world.run(admission.admit_write(host.clock().now())));
-      world.run_for(300ms);
-      return passes;
-    };
-    world.run_for(60s);
-    EXPECT_FALSE(write_passes_beside_a_batch()) << size;
-    for (int batch = 0; batch < 10; ++batch) {
-      write_passes_beside_a_batch();
-    }
-    EXPECT_TRUE(write_passes_beside_a_batch()) << size;
-  }
 }
 
 TEST_F(AdmissionTest, TheSearchesThatAStallHeldUpAllGetIn) {
@@ -316,14 +265,18 @@ TEST_F(AdmissionTest, APeerThatAsksNothingHearsOfTheOthersQueuesFromTheirRequest
   EXPECT_LT(searches_admitted_of_100(), 5);
 }
 
-TEST_F(AdmissionTest, WritesAreRefusedAtOnceWhenSearchesAre) {
-  for (const Duration longer : {1s, 2s}) {
-    queue_stands(200ms, longer);
-    EXPECT_LT(searches_admitted_of_100(), 100);
-    std::optional<bool> admitted;
-    writes.spawn(write(&admitted));
-    EXPECT_EQ(admitted, false);
-  }
+TEST_F(AdmissionTest, RemovalsWaitForTheQueueButAreNotRefusedForIt) {
+  const Ticket first = world.run(admission.admit_removal(Time::max()));
+  queue_stands(400ms, 1s);
+  std::optional<bool> admitted;
+  const auto remove = [](Admission* door, std::optional<bool>* result) -> Task<> {
+    *result = static_cast<bool>(co_await door->admit_removal(Time::max()));
+  };
+  writes.spawn(remove(&admission, &admitted));
+  queue_stands(400ms, 1s);
+  EXPECT_EQ(admitted, std::nullopt);
+  queue_stands(400ms, 3s);
+  EXPECT_EQ(admitted, true);
 }
 
 struct Tally {

@@ -207,6 +207,19 @@ void narrow_lines(Trial& trial) {
   }
 }
 
+// Lines that bear so many datagrams a second, whatever their size, with deep queues. Of every eight machines one bears
+// half as many as most, and two little more.
+void starve_machines(Trial& trial) {
+  constexpr std::array<double, 8> kForEachPeer = {210, 210, 135, 210, 135, 210, 210, 105};
+  constexpr size_t kFullPacket = 1250;
+  const auto peers = static_cast<double>(trial.options().peers) / static_cast<double>(trial.options().machines);
+  for (size_t number = 0; simulated::Machine * machine : trial.machines()) {
+    const double rate = kForEachPeer.at(number++ % kForEachPeer.size()) * peers * kFullPacket;
+    machine->line.set_quality(
+        {.bytes_per_second_up = rate, .bytes_per_second_down = rate, .longest_queue = 4s, .least_bytes = kFullPacket});
+  }
+}
+
 // The usual load all but fills one machine, and must get through at its peers too.
 void one_full_machine(Trial& trial, Report& report) {
   constexpr double kRoom = 2;
@@ -273,6 +286,10 @@ void overload(double factor, void (*weaken)(Trial&), Trial& trial, Report& repor
   report.at_least("goodput, % of peak", 100 * goodput(trial, flood) / peak, 80);
   report.note("publishes acknowledged a second",
               static_cast<double>(trial.service(kPublish, {flood}).times.size()) / flood.seconds());
+  const Spell settled = flood.without_first(3s);
+  report.note("goodput after 3 s, % of peak", 100 * goodput(trial, settled) / peak);
+  report.at_least("% of admitted searches complete, after 3 s", trial.service(kSearch, {settled}).percent_of_admitted(), 95);
+  report.note("% of admitted publishes saved, after 3 s", trial.service(kPublish, {settled}).percent_of_admitted());
   report.note("search p99, ms", trial.service(kSearch, {flood}).milliseconds_at(0.99));
   report.note("search p99 over calm, after 3 s", search_p99_over_calm(trial, {flood.without_first(3s)}, calm));
   note_repairs(trial, {flood.from, afterwards.to}, report);
@@ -521,6 +538,12 @@ struct Row {
   std::function<void(TrialOptions&)> insist = [](TrialOptions&) {};
 };
 
+void with_starved_machines(TrialOptions& options) {
+  options.machines = 16;
+  options.regions = 3;
+  options.round_trip = 2ms;
+}
+
 std::vector<Row> make_rows() {
   const Ailment capped = line_of(0.75, 0.75);
   const std::vector<std::pair<std::string, Ailment>> ailments = {
@@ -545,6 +568,8 @@ std::vector<Row> make_rows() {
                            {"overload_10", std::bind_front(overload, 10, weaken_processors)},
                            {"line_overload_3", std::bind_front(overload, 3, narrow_lines)},
                            {"line_overload_10", std::bind_front(overload, 10, narrow_lines)},
+                           {"starved_2", std::bind_front(overload, 2, starve_machines), with_starved_machines},
+                           {"starved_10", std::bind_front(overload, 10, starve_machines), with_starved_machines},
                            {"publish_flood", publish_flood},
                            {"one_full_machine", one_full_machine},
                            {"partition_tenth", std::bind_front(partition, 0.1)},

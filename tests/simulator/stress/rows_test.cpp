@@ -73,6 +73,8 @@ TEST(Teams, ATenthIsLostAndOneMachineIsCapped) {
   expect_passes("lost_and_capped", {.peers = 120, .machines = 20, .length = 90s});
 }
 
+TEST(StarvedMachines, TenTimesWhatTheyBear) { expect_passes("starved_10", {.peers = 192}); }
+
 // If late hubs are gone round, the goodput falls to a fiftieth.
 TEST(Hubs, TenTimesThePublishesThatTheyCarry) {
   expect_open_bug("a-floods-first-seconds",

@@ -107,7 +107,7 @@ Task<> Traffic::publish(Peer* peer, Request* request) {
   const auto outcome = co_await peer->node->publisher().publish(
       image, {.name = std::to_string(number)}, peer->host.clock().now() + search::Publisher::kTimeLimit);
   if (!outcome) {
-    check_busy(outcome.failure());
+    check_busy(outcome.failure(), *request);
     co_return;
   }
   request->took = age_of(*request, *peer);
@@ -120,7 +120,7 @@ Task<> Traffic::search(Peer* peer, Request* request) {
   const Query query = queries_.at(random_.below(queries_.size()));
   const auto answer = co_await peer->node->searcher().search({.image = query.copy});
   if (!answer) {
-    check_busy(answer.failure());
+    check_busy(answer.failure(), *request);
   } else if (!answer->partial()) {
     request->took = age_of(*request, *peer);
     if (answer->results.empty() || answer->results.front().record.id != query.original) {
@@ -144,7 +144,8 @@ void Traffic::check_copies(Peer& coordinator, const vision::Features& image) {
   }
 }
 
-void Traffic::check_busy(const search::Failure& failure) {
+void Traffic::check_busy(const search::Failure& failure, Request& request) {
+  request.was_refused = failure.message.ends_with("try again shortly");
   if (failure.kind != search::Failure::Kind::busy) {
     wrong_answers_.push_back("a request failed with other than busy: " + failure.message);
   }

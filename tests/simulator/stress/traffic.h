@@ -13,6 +13,8 @@ struct Request {
   Time began;
   // Nothing unless it was acknowledged, or answered completely.
   std::optional<Duration> took;
+  // At the door.
+  bool was_refused = false;
 };
 
 // Steady searches and publishes of full-sized images at random peers, which do not wait for each other. Unlike those of
@@ -52,7 +54,7 @@ class Traffic {
   Task<> publish(Peer* peer, Request* request);
   Task<> search(Peer* peer, Request* request);
   void check_copies(Peer& coordinator, const vision::Features& image);
-  void check_busy(const search::Failure& failure);
+  void check_busy(const search::Failure& failure, Request& request);
   // A peer's thread may be ahead of the world, by the work that it has just done.
   Duration age_of(const Request& request, Peer& peer) const;
 

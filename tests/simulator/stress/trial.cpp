@@ -30,6 +30,10 @@ double Trial::Service::percent_within(Duration limit) const {
   return 100 * static_cast<double>(std::ranges::upper_bound(times, limit) - times.begin()) / static_cast<double>(asked);
 }
 
+double Trial::Service::percent_of_admitted() const {
+  return 100 * static_cast<double>(times.size()) / static_cast<double>(asked - refused);
+}
+
 double Trial::Service::milliseconds_at(double quantile) const {
   const auto rank = static_cast<size_t>(quantile * static_cast<double>(times.size()));
   return times.empty() ? INFINITY : std::chrono::duration<double, std::milli>(times.at(rank)).count();
@@ -39,6 +43,7 @@ Trial::Trial(const TrialOptions& options)
     : world(options.seed),
       cluster(world, {.peers = options.peers,
                       .machines = machines_of(options),
+                      .regions = options.regions,
                       .store = {.min_free_bytes = 0},
                       .index = {.frozen = true}}),
       traffic(world, cluster),
@@ -171,6 +176,7 @@ Trial::Service Trial::service(Request::Kind kind, const Spells& spells) const {
     const auto contains_it = [&](const Spell& spell) { return spell.contains(request.began); };
     if (request.kind == kind && is_healthy(request.peer) && std::ranges::any_of(spells, contains_it)) {
       ++service.asked;
+      service.refused += request.was_refused ? 1 : 0;
       if (request.took) {
         service.times.push_back(*request.took);
       }
@@ -190,7 +196,7 @@ std::string Trial::timeline() const {
          {std::tuple("searches", Request::Kind::search, sums.pressure_on_searches),
           std::tuple("publishes", Request::Kind::publish, sums.pressure_on_publishes)}) {
       const Service served = service(kind, {{before->first, after->first}});
-      text += fmt::format(" {} {}/{}, p99 {:.0f} ms, pressure {:.1f};", name, served.times.size(), served.asked,
+      text += fmt::format(" {} {}/{}/{}, p99 {:.0f} ms, pressure {:.1f};", name, served.times.size(), served.asked - served.refused, served.asked,
                           served.milliseconds_at(0.99), pressure / healthy);
     }
     text += fmt::format(" congestion {:.1f} ms; epochs {}; datagrams by method", sums.congestion_ms / healthy,

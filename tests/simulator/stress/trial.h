@@ -10,6 +10,7 @@ struct TrialOptions {
   size_t peers = 12;
   // Or 0 for one each, up to 12.
   size_t machines = 0;
+  size_t regions = 1;
   // Whether a slow fault strikes whole machines, or single peers.
   bool whole_machines = false;
   // The share of those that it strikes, and at least one.
@@ -55,10 +56,12 @@ class Trial {
   };
   struct Service {
     size_t asked = 0;
+    size_t refused = 0;
     // Sorted. Of the acknowledged publishes, or the complete searches.
     std::vector<Duration> times;
 
     double percent_within(Duration limit) const;
+    double percent_of_admitted() const;
     double milliseconds_at(double quantile) const;
   };
 
@@ -86,7 +89,7 @@ class Trial {
   Service service(Request::Kind kind, const Spells& spells) const;
   double per_second(double Counters::* counter, const Spells& spells) const;
   const Counters& counters_at(Time time) const { return counters_.at(time); }
-  // A line for each second.
+  // A line for each second, with the requests that were served, admitted and asked.
   std::string timeline() const;
   bool is_healthy(size_t peer) const { return !picked_.contains(peer); }
 
