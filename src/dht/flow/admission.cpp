@@ -21,6 +21,8 @@ constexpr Duration kLongestSearchWait = 200ms;
 constexpr Duration kSearchRetry = 10ms;
 constexpr Duration kLongestWriteWait = 3s;
 constexpr Duration kWriteRetry = 100ms;
+// The publishes that get in before it has would keep the queues full for seconds.
+constexpr Duration kTimeForAFloodToShow = 1s;
 // Writes wait while a search would notice them: at this congestion, or at a part of it if several run.
 constexpr Duration kQueueForOneWrite = 20ms;
 constexpr Duration kQueueForManyWrites = 3ms;
@@ -111,12 +113,14 @@ Task<Ticket> Admission::wait_for_room(Time deadline, double client_share) {
   const transport::Pressure& pressure = rpc_.pressure();
   const double lot = draw_lot(client_share);
   const Time give_up = last_moment_to_write(deadline);
+  const Time sees_until = std::min(clock_.now() + kTimeForAFloodToShow, give_up);
   const Ticket waiting = Ticket::counted_in(waiting_writes_);
   for (Time calm_since = clock_.now();; co_await Sleep(clock_, random_.jitter(kWriteRetry), kWriteRetry)) {
     calm_since = pressure.on_publishes() > 0 ? clock_.now() : calm_since;
     const bool has_lost = lot < pressure.on_publishes() && !is_one_of_few(writes_);
     const size_t others = part_of(writes_, client_share);
-    if (!has_lost && window_.has_room(others, clock_.now() - calm_since) && is_quiet_enough_beside(others)) {
+    const bool waits_to_see = clock_.now() < sees_until && !pressure.has_lasted() && rpc_.congestion() > kQueueForOneWrite;
+    if (!has_lost && !waits_to_see && window_.has_room(others, clock_.now() - calm_since) && is_quiet_enough_beside(others)) {
       break;
     }
     if (clock_.now() >= give_up || (has_lost && pressure.has_lasted())) {
