@@ -192,7 +192,7 @@ void Caller::receive(Contact from, const Frame& frame, std::string_view payload)
     const Duration held = arrived - (call.deadline - call.options.timeout) - round_trip;
     // Later classes wait for an upload limit on purpose.
     if (call.method.priority <= Priority::search && held < kLongestExactHold) {
-      meter_.line().add_round_trip(call.to.address, round_trip, call.method.priority == Priority::control);
+      meter_.add_round_trip(call.to.address, round_trip, call.method.priority == Priority::control);
     }
   }
   if (frame.kind == FrameKind::reply) {

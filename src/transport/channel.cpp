@@ -215,7 +215,7 @@ void Channel::tell_meter(Contact from, const Frame& frame) {
   if (!is_guest(from.incarnation)) {
     // Nobody follows a guest's time, so it may be ahead for good.
     if (!is_guest(self_.incarnation)) {
-      meter_.line().add_age(from.address, shared_clock_.age_of(frame.sent_at) - runtime_.network.waited());
+      meter_.add_age(from.address, shared_clock_.age_of(frame.sent_at) - runtime_.network.waited());
     }
     meter_.line().add_reach(from.address, queue_of(frame.reach));
     meter_.pressure().hear_level(from.address, frame.level / kCodesInAStep);

@@ -83,6 +83,35 @@ Figure CongestionMeter::reached_elsewhere(Figure Report::* figure) const {
                   std::min<Figure>(by(kBusyByChance), kFewOverMost * by(kPeersHeard)));
 }
 
+Address CongestionMeter::place_of(Address peer) const {
+  const auto known = machines_.find(peer);
+  return known == machines_.end() ? peer : Address{.host = known->second};
+}
+
+double CongestionMeter::strain_at_worst() const {
+  const auto worst_but_at = [this](std::optional<Address> place) {
+    std::pair<double, Address> worst;
+    for (const Heard& heard : heard_) {
+      if (heard.report.strain > worst.first && clock_.now() <= heard.at + kMemory && place_of(heard.from) != place) {
+        worst = {heard.report.strain, place_of(heard.from)};
+      }
+    }
+    return worst;
+  };
+  return worst_but_at(worst_but_at(std::nullopt).second).first;
+}
+
+void CongestionMeter::add_round_trip(Address to, Duration round_trip, bool is_regular) {
+  // Arrivals are stamped by the calendar, which can jump. A negative distance would pass for a queue for many minutes.
+  if (round_trip < 0us) {
+    return;
+  }
+  line_.add_round_trip(place_of(to), round_trip);
+  if (is_regular) {
+    line_.time_path(to, round_trip);
+  }
+}
+
 void CongestionMeter::add_search(Duration took) {
   own_lateness_ = 1.0 * took / (kBearableSearch + (kRoundTripsOfASearch * line_.reach()));
   answered_at_ = clock_.now();
@@ -104,10 +133,7 @@ void CongestionMeter::add_own_wait(Duration waited) {
   in_line_ = line_.standing();
   elsewhere_ = std::max(reached_elsewhere(&Report::queue),
                         std::min(elsewhere_, kMostRemembered) - (elapsed / kTimeForEachFade));
-  double at_worst = 0;
-  for (const Heard& heard : heard_) {
-    at_worst = judged_at_ <= heard.at + kMemory ? std::max(at_worst, heard.report.strain) : at_worst;
-  }
+  const double at_worst = strain_at_worst();
   if (at_worst > 2) {
     line_.note_queues_elsewhere();
   }

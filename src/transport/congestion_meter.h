@@ -28,6 +28,9 @@ class CongestionMeter {
 
   // Something waited this long for this peer's thread.
   void add_own_wait(Duration waited);
+  // Both leave out the waits for threads. Only a path that is used regularly tells of the distance.
+  void add_age(Address from, Duration age) { line_.add_age(place_of(from), age); }
+  void add_round_trip(Address to, Duration round_trip, bool is_regular);
   void add_search(Duration took);
   void add_report(Address from, const Report& report);
   void set_machines(Machines machines) { machines_ = std::move(machines); }
@@ -50,6 +53,10 @@ class CongestionMeter {
     Report report;
   };
 
+  // All the neighbours on one machine have one place, and so one voice.
+  Address place_of(Address peer) const;
+  // Leaving out the very worst place.
+  double strain_at_worst() const;
   bool suspects_queue() const;
   // The figure that enough of the others have reached for it to be the network's.
   template <typename Figure>

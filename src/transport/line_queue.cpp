@@ -39,16 +39,8 @@ Duration LineQueue::Delays::lately(Time now) const {
 
 void LineQueue::note_queues_elsewhere() { queues_until_ = clock_.now() + kQueuesRemembered; }
 
-void LineQueue::add_round_trip(Address to, Duration round_trip, bool is_regular) {
-  // Arrivals are stamped by the calendar, which can jump. A negative distance would pass for a queue for many minutes.
-  if (round_trip < 0us) {
-    return;
-  }
+void LineQueue::time_path(Address to, Duration round_trip) {
   const Time now = clock_.now();
-  round_trips_.add(to, round_trip, now);
-  if (!is_regular) {
-    return;
-  }
   // A path that is first timed in an overload would pass its queue off as distance.
   const bool is_late = now < queues_until_ && now > started_at_ + kQueuesRemembered;
   const auto timed_at = [](const auto& entry) { return entry.second.timed_at; };

@@ -13,11 +13,10 @@ class LineQueue {
  public:
   explicit LineQueue(const Clock& clock) : clock_(clock) {}
 
-  // Both leave out the waits for threads.
   void add_age(Address from, Duration age) { ages_.add(from, age, clock_.now()); }
-  // Only a path that is used regularly tells of the distance.
-  void add_round_trip(Address to, Duration round_trip, bool is_regular);
-
+  void add_round_trip(Address to, Duration round_trip) { round_trips_.add(to, round_trip, clock_.now()); }
+  // To a neighbour.
+  void time_path(Address to, Duration round_trip);
   // Another peer's `own_reach`. All of this one's neighbours may happen to be near.
   void add_reach(Address from, Duration reach) { reaches_.add(from, reach, clock_.now()); }
   void note_queues_elsewhere();

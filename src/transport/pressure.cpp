@@ -23,7 +23,7 @@ constexpr double kEbbs = 0.2;
 constexpr double kMostLevel = 7;
 constexpr double kHasLasted = 0.5;
 // Far fewer requests than filled the network show how many steps of room there are.
-constexpr double kNearlyFull = 0.7;
+constexpr double kNearlyFull = 0.5;
 constexpr double kRoomTakenInASecond = 1.5;
 constexpr double kMostRoom = 3;
 constexpr Duration kRateRemembered = 400ms;

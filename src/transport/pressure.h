@@ -17,7 +17,7 @@ class Pressure {
   struct Strains {
     // Of this peer's queue. It shuts this door while it stands, but may be another program's doing and raises no level.
     double here = 0;
-    // Of the queues at the worst of the other peers, and at about a third of them.
+    // Of the queues at the second worst of the other machines, and at about a third of them.
     double at_worst = 0;
     double at_many = 0;
     // Of the time that most searches take.

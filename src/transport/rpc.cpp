@@ -108,7 +108,7 @@ void Rpc::note_wait(Duration waited) { parts_->note_wait(waited); }
 void Rpc::note_search(Duration took) { parts_->meter.add_search(took); }
 
 void Rpc::note_call_from(Address caller, Duration round_trip) {
-  parts_->meter.line().add_round_trip(caller, round_trip, true);
+  parts_->meter.add_round_trip(caller, round_trip, true);
 }
 
 void Rpc::set_machines(Machines machines) { parts_->meter.set_machines(std::move(machines)); }

@@ -128,11 +128,13 @@ TEST_F(Congestion, OneLargeMachineDoesNotMoveItAndAllMachinesDo) {
   EXPECT_GT(run(3s, [this](size_t peer) { peers[peer].note_wait(peer >= 1 ? 900ms : 0ms); }), 3);
 }
 
-TEST_F(Congestion, LateSearchesShedOnlyWhileSomebodyQueues) {
+TEST_F(Congestion, LateSearchesShedOnlyWhileSeveralPeersQueue) {
   start(20);
   const auto search_late = [this](size_t peer) { peers[peer].note_search(1400ms); };
   EXPECT_EQ(run(5s, search_late), 0);
   overfill_line_of(1, simulated::Line::Way::down);
+  EXPECT_EQ(run(4s, search_late), 0);
+  overfill_line_of(2, simulated::Line::Way::down);
   EXPECT_GT(run(4s, search_late), 2);
 }
 

@@ -143,7 +143,8 @@ Duration Confirmer::ask(Round& round, bool is_repeat) {
     std::vector<const Member*> voters = quickest_first(config, round.vouched[{config.range, config.epoch}]);
     const size_t heard = round.vouched[{config.range, config.epoch}].size() + (replica->me()->votes ? 1 : 0);
     // Those that are late have dropped in the ranking.
-    voters.resize(std::min(voters.size(), config.majority() - std::min(heard, config.majority()) + (is_repeat ? 1 : 0)));
+    const size_t spare = context_.rpc.is_congested() ? 1 : voters.size();
+    voters.resize(std::min(voters.size(), config.majority() - std::min(heard, config.majority()) + (is_repeat ? spare : 0)));
     for (const Member* voter : voters) {
       Message& message = messages.try_emplace(voter->peer.incarnation, voter->peer.contact()).first->second;
       *message.question.add_claims() = range_epoch(config);
