@@ -144,7 +144,9 @@ def generate(network: Network, share: float, start: int, seconds: int, hot_chang
     times = ["--start-at", start, "--may-start-late", "--duration", seconds, "--hot-change", hot_change]
     common = ["--dir", network.folder, "--json", "--no-readings", "--images", count, "--removals", 0, "--threads", 4]
     command = [PROGRAM, "load", *common, *mix, *times, "--timeout", 12]
-    return json.loads(subprocess.run(list(map(str, command)), stdout=subprocess.PIPE, start_new_session=True, check=False).stdout)
+    return json.loads(
+        subprocess.run(list(map(str, command)), stdout=subprocess.PIPE, start_new_session=True, check=False).stdout
+    )
 
 
 def tally(seconds: list[Any], kind: str) -> Counter[str]:

@@ -49,8 +49,8 @@ bool passes_a_stall(const Frame& frame, bool is_outgoing) {
 
 }  // namespace
 
-Channel::Channel(Runtime& runtime, const NetworkSecret& secret, Keyring* keyring, Address self,
-                 CongestionMeter& meter, Receiver receiver)
+Channel::Channel(Runtime& runtime, const NetworkSecret& secret, Keyring* keyring, Address self, CongestionMeter& meter,
+                 Receiver receiver)
     : runtime_(runtime),
       keyring_(keyring),
       self_{.address = self,
@@ -219,7 +219,10 @@ void Channel::tell_meter(Contact from, const Frame& frame) {
     }
     meter_.line().add_reach(from.address, queue_of(frame.reach));
     meter_.pressure().hear_level(from.address, frame.level / kCodesInAStep);
-    meter_.add_report(from.address, {.queue = queue_of(frame.queue), .strain = strain_of(frame.strain), .lateness = frame.lateness != 0 ? std::optional(strain_of(frame.lateness)) : std::nullopt});
+    meter_.add_report(from.address,
+                      {.queue = queue_of(frame.queue),
+                       .strain = strain_of(frame.strain),
+                       .lateness = frame.lateness != 0 ? std::optional(strain_of(frame.lateness)) : std::nullopt});
   }
 }
 

@@ -131,31 +131,36 @@ void CongestionMeter::add_own_wait(Duration waited) {
   }
   const Duration elapsed = clock_.now() - std::exchange(judged_at_, clock_.now());
   in_line_ = line_.standing();
-  elsewhere_ = std::max(reached_elsewhere(&Report::queue),
-                        std::min(elsewhere_, kMostRemembered) - (elapsed / kTimeForEachFade));
+  elsewhere_ =
+      std::max(reached_elsewhere(&Report::queue), std::min(elsewhere_, kMostRemembered) - (elapsed / kTimeForEachFade));
   const double at_worst = strain_at_worst();
   if (at_worst > 2) {
     line_.note_queues_elsewhere();
   }
   // A queue here alone bears twice as much, at any size.
-  pressure_.note({.here = (1.0 * (in_line_ + thread_.standing()) / Pressure::kBearableQueue) - 1,
-                  .at_worst = at_worst,
-                  .at_many = reached_elsewhere(&Report::strain),
-                  .of_searches = lateness_.reached_by_most(std::max<size_t>(lateness_.size(), 2), judged_at_ - kLatenessHeeded),
- .suspects_queue = suspects_queue()});
+  pressure_.note(
+      {.here = (1.0 * (in_line_ + thread_.standing()) / Pressure::kBearableQueue) - 1,
+       .at_worst = at_worst,
+       .at_many = reached_elsewhere(&Report::strain),
+       .of_searches = lateness_.reached_by_most(std::max<size_t>(lateness_.size(), 2), judged_at_ - kLatenessHeeded),
+       .suspects_queue = suspects_queue()});
 }
 
 CongestionMeter::Report CongestionMeter::report() const {
   const Duration in_thread = thread_.standing();
   // A bearable delay on the line may as well be a longer path, and nobody should wait for that.
-  return {.queue = std::max(in_line_ - Pressure::kBearableQueue, 0us) + in_thread, .strain = pressure_.strain_of(in_line_, in_thread), .lateness = clock_.now() <= answered_at_ + kLatenessTold ? std::optional(own_lateness_) : std::nullopt};
+  return {.queue = std::max(in_line_ - Pressure::kBearableQueue, 0us) + in_thread,
+          .strain = pressure_.strain_of(in_line_, in_thread),
+          .lateness = clock_.now() <= answered_at_ + kLatenessTold ? std::optional(own_lateness_) : std::nullopt};
 }
 
 Duration CongestionMeter::congestion() const {
   return clock_.now() > judged_at_ + kMemory ? 0us : std::max(report().queue, elsewhere_);
 }
 
-bool CongestionMeter::suspects_queue() const { return congestion() >= kCongested || line_.suspected() >= 2 * kCongested; }
+bool CongestionMeter::suspects_queue() const {
+  return congestion() >= kCongested || line_.suspected() >= 2 * kCongested;
+}
 
 bool CongestionMeter::is_congested() const { return suspects_queue() || pressure_.has_lasted(); }
 

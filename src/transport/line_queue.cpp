@@ -59,7 +59,9 @@ void LineQueue::time_path(Address to, Duration round_trip) {
   own_reach_ = longest[paths_.size() > 2 ? 1 : 0] * 3 / 2;
 }
 
-Duration LineQueue::reach() const { return std::max(own_reach_, reaches_.reached_by_most(reaches_.size(), Time::min())); }
+Duration LineQueue::reach() const {
+  return std::max(own_reach_, reaches_.reached_by_most(reaches_.size(), Time::min()));
+}
 
 Duration LineQueue::standing() const {
   const Time now = clock_.now();

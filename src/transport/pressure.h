@@ -46,7 +46,8 @@ class Pressure {
   double level_to_tell() const { return lasting_.level; }
 
   double level() const { return lasting().level; }
-  // In steps. Each kind bears its part while it makes its usual share of the traffic, and less beside the other's flood.
+  // In steps. Each kind bears its part while it makes its usual share of the traffic, and less beside the other's
+  // flood.
   double on_searches() const;
   double on_publishes() const;
   // Until then it may be chance, and is worth waiting out.

@@ -27,7 +27,8 @@ class RetryAccount {
     poor,
   };
 
-  RetryAccount(const Clock& clock, const Pressure& pressure) : clock_(clock), pressure_(pressure), counted_at_(clock.now()) {}
+  RetryAccount(const Clock& clock, const Pressure& pressure)
+      : clock_(clock), pressure_(pressure), counted_at_(clock.now()) {}
 
   // Whether one extra message may go now. If not, wait and ask again, or give up.
   bool spend(Odds odds) {

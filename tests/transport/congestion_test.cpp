@@ -123,7 +123,8 @@ TEST_F(Congestion, OneLargeMachineDoesNotMoveItAndAllMachinesDo) {
   for (Rpc& peer : peers) {
     peer.set_machines(machines);
   }
-  EXPECT_EQ(run(3s, [this](size_t peer) { peers[peer].note_wait(peer >= 1 && peer <= kOnLargeMachine ? 900ms : 0ms); }), 0);
+  EXPECT_EQ(run(3s, [this](size_t peer) { peers[peer].note_wait(peer >= 1 && peer <= kOnLargeMachine ? 900ms : 0ms); }),
+            0);
   EXPECT_FALSE(peers.front().is_congested());
   EXPECT_GT(run(3s, [this](size_t peer) { peers[peer].note_wait(peer >= 1 ? 900ms : 0ms); }), 3);
 }

@@ -144,7 +144,8 @@ Duration Confirmer::ask(Round& round, bool is_repeat) {
     const size_t heard = round.vouched[{config.range, config.epoch}].size() + (replica->me()->votes ? 1 : 0);
     // Those that are late have dropped in the ranking.
     const size_t spare = context_.rpc.is_congested() ? 1 : voters.size();
-    voters.resize(std::min(voters.size(), config.majority() - std::min(heard, config.majority()) + (is_repeat ? spare : 0)));
+    voters.resize(
+        std::min(voters.size(), config.majority() - std::min(heard, config.majority()) + (is_repeat ? spare : 0)));
     for (const Member* voter : voters) {
       Message& message = messages.try_emplace(voter->peer.incarnation, voter->peer.contact()).first->second;
       *message.question.add_claims() = range_epoch(config);

@@ -47,8 +47,8 @@ class Confirmer {
   };
 
   Task<> run_round();
-  // Asks as many voters as a majority still needs. A repeat asks all, or one more under congestion, and the account pays
-  // for each. Returns how long they may take.
+  // Asks as many voters as a majority still needs. A repeat asks all, or one more under congestion, and the account
+  // pays for each. Returns how long they may take.
   Duration ask(Round& round, bool is_repeat);
   void ask_again_after(Round& round, Duration wait);
   std::vector<const Member*> quickest_first(const Config& config, const std::set<Incarnation>& vouched) const;

@@ -55,7 +55,8 @@ double Admission::draw_lot(double client_share) {
 }
 
 bool Admission::is_one_of_few(size_t running) const {
-  return (running + 1) * rpc_.pressure().peer_count() <= kFewInTheNetwork && rpc_.congestion() < transport::Pressure::kBearableQueue;
+  return (running + 1) * rpc_.pressure().peer_count() <= kFewInTheNetwork &&
+         rpc_.congestion() < transport::Pressure::kBearableQueue;
 }
 
 bool Admission::fills_upload(size_t requests, uint64_t bytes_per_second_each) const {
@@ -86,11 +87,13 @@ Task<Ticket> Admission::admit_search(Time deadline, double client_share) {
     co_await Sleep(clock_, std::min(random_.jitter(kSearchRetry), give_up - clock_.now()));
   }
   ++counters_.searches_admitted;
-  co_return Ticket::counted_in(searches_, [this, admitted_at = clock_.now()] { rpc_.note_search(clock_.now() - admitted_at); });
+  co_return Ticket::counted_in(searches_,
+                               [this, admitted_at = clock_.now()] { rpc_.note_search(clock_.now() - admitted_at); });
 }
 
 bool Admission::is_quiet_enough_beside(size_t writes) const {
-  return writes == 0 || rpc_.congestion() <= std::max(kQueueForOneWrite / static_cast<int64_t>(writes), kQueueForManyWrites);
+  return writes == 0 ||
+         rpc_.congestion() <= std::max(kQueueForOneWrite / static_cast<int64_t>(writes), kQueueForManyWrites);
 }
 
 Time Admission::last_moment_to_write(Time deadline) const {
@@ -119,8 +122,10 @@ Task<Ticket> Admission::wait_for_room(Time deadline, double client_share) {
     calm_since = pressure.on_publishes() > 0 ? clock_.now() : calm_since;
     const bool has_lost = lot < pressure.on_publishes() && !is_one_of_few(writes_);
     const size_t others = part_of(writes_, client_share);
-    const bool waits_to_see = clock_.now() < sees_until && !pressure.has_lasted() && rpc_.congestion() > kQueueForOneWrite;
-    if (!has_lost && !waits_to_see && window_.has_room(others, clock_.now() - calm_since) && is_quiet_enough_beside(others)) {
+    const bool waits_to_see =
+        clock_.now() < sees_until && !pressure.has_lasted() && rpc_.congestion() > kQueueForOneWrite;
+    if (!has_lost && !waits_to_see && window_.has_room(others, clock_.now() - calm_since) &&
+        is_quiet_enough_beside(others)) {
       break;
     }
     if (clock_.now() >= give_up || (has_lost && pressure.has_lasted())) {

@@ -77,7 +77,12 @@ ReplyReader::Item ReplyReader::next() {
 
 ReadServer::ReadServer(SpareCores& spare_cores, transport::Rpc& rpc, Directory& directory, ReplicaView& replicas,
                        const Timekeeping& time, ReadCounters& counters)
-    : spare_cores_(spare_cores), rpc_(rpc), directory_(directory), replicas_(replicas), time_(time), counters_(counters) {
+    : spare_cores_(spare_cores),
+      rpc_(rpc),
+      directory_(directory),
+      replicas_(replicas),
+      time_(time),
+      counters_(counters) {
   rpc.serve(kRecheckMethod, [this](transport::Request request) { waiting_.spawn(recheck(std::move(request))); });
   rpc.serve(kReadMethod, [this](transport::Request request) { on_request(std::move(request)); });
 }
@@ -144,7 +149,8 @@ ReadServer::Footing ReadServer::footing_for(std::span<const ServiceQuestion> que
     }
     if (may_rest_on_lease && time_.can_prove(*leased_at)) {
       footing.leased_at = leased_at;
-    } else if (!may_rest_on_lease || !footing.confirmed.empty() || rpc_.retries().spend_under_pressure(kDatagramsToConfirm)) {
+    } else if (!may_rest_on_lease || !footing.confirmed.empty() ||
+               rpc_.retries().spend_under_pressure(kDatagramsToConfirm)) {
       footing.confirmed.push_back(asked.question.key);
     }
   }

@@ -287,8 +287,9 @@ void overload(double factor, void (*weaken)(Trial&), Trial& trial, Report& repor
   report.note("publishes acknowledged a second",
               static_cast<double>(trial.service(kPublish, {flood}).times.size()) / flood.seconds());
   const Spell settled = flood.without_first(3s);
-  report.note("goodput after 3 s, % of peak", 100 * goodput(trial, settled) / peak);
-  report.at_least("% of admitted searches complete, after 3 s", trial.service(kSearch, {settled}).percent_of_admitted(), 95);
+  report.at_least("goodput after 3 s, % of peak", 100 * goodput(trial, settled) / peak, 80);
+  report.at_least("% of admitted searches complete, after 3 s", trial.service(kSearch, {settled}).percent_of_admitted(),
+                  95);
   report.note("% of admitted publishes saved, after 3 s", trial.service(kPublish, {settled}).percent_of_admitted());
   report.note("search p99, ms", trial.service(kSearch, {flood}).milliseconds_at(0.99));
   report.note("search p99 over calm, after 3 s", search_p99_over_calm(trial, {flood.without_first(3s)}, calm));

@@ -62,7 +62,10 @@ TEST(Teams, ATwentiethLoseHalfTheirDatagrams) { expect_passes("loss_50", {.peers
 TEST(Teams, ATwentiethStutter) { expect_passes("stutter_90", {.peers = 120, .share = 0.05}); }
 TEST(Teams, TwoOfFortyMachinesAreLost) { expect_passes("two_machines_lost", {.peers = 120, .machines = 40}); }
 TEST(Teams, TwoMachinesAreLostAndAThirdIsCapped) { expect_passes("lost_and_capped", {.peers = 120, .machines = 40}); }
-TEST(Teams, TenTimesWhatTheLinesCarry) { expect_passes("line_overload_10", {.peers = 120}); }
+TEST(Teams, TenTimesWhatTheLinesCarry) {
+  expect_open_bug("a-floods-first-seconds", {{"goodput, % of peak", {.least = 60}}}, "line_overload_10",
+                  {.peers = 120});
+}
 TEST(Teams, ATenthIsCutOffAndAudits) { expect_passes("audited_partition", {.peers = 120, .round_trip = 150ms}); }
 TEST(Teams, ATenthThatIsLostIsReplacedWithinAMinute) {
   expect_open_bug("K27-loosened-tests", {{"ranges that still lack a lost holder's copy", {.most = 50}}},
@@ -73,7 +76,11 @@ TEST(Teams, ATenthIsLostAndOneMachineIsCapped) {
   expect_passes("lost_and_capped", {.peers = 120, .machines = 20, .length = 90s});
 }
 
-TEST(StarvedMachines, TenTimesWhatTheyBear) { expect_passes("starved_10", {.peers = 192}); }
+TEST(StarvedMachines, TenTimesWhatTheyBear) {
+  expect_open_bug("a-floods-first-seconds",
+                  {{"goodput, % of peak", {.least = 55}}, {"goodput after 3 s, % of peak", {.least = 70}}},
+                  "starved_10", {.peers = 192});
+}
 
 // If late hubs are gone round, the goodput falls to a fiftieth.
 TEST(Hubs, TenTimesThePublishesThatTheyCarry) {

@@ -196,8 +196,9 @@ std::string Trial::timeline() const {
          {std::tuple("searches", Request::Kind::search, sums.pressure_on_searches),
           std::tuple("publishes", Request::Kind::publish, sums.pressure_on_publishes)}) {
       const Service served = service(kind, {{before->first, after->first}});
-      text += fmt::format(" {} {}/{}/{}, p99 {:.0f} ms, pressure {:.1f};", name, served.times.size(), served.asked - served.refused, served.asked,
-                          served.milliseconds_at(0.99), pressure / healthy);
+      text +=
+          fmt::format(" {} {}/{}/{}, p99 {:.0f} ms, pressure {:.1f};", name, served.times.size(),
+                      served.asked - served.refused, served.asked, served.milliseconds_at(0.99), pressure / healthy);
     }
     text += fmt::format(" congestion {:.1f} ms; epochs {}; datagrams by method", sums.congestion_ms / healthy,
                         sums.epochs - before->second.epochs);
