@@ -17,7 +17,7 @@ constexpr Duration kStrainsHold = 500ms;
 // A flood keeps the queues full for a time in proportion to its size. So if the number that divides the load grows
 // this much a second, it ends near the right one.
 constexpr double kDivisorGrows = 4;
-// Steps a second: more under a long queue, and fewer without. The ebb quickens with each second in which nobody queues.
+// Steps a second: more under a long queue, and fewer without. The ebb quickens once nobody has queued for a while.
 constexpr double kRises = 0.7;
 constexpr double kEbbs = 0.2;
 constexpr double kMostLevel = 7;
@@ -75,7 +75,7 @@ Pressure::Lasting Pressure::after(Lasting before, Strains strains, Duration leng
     level = std::log2(std::exp2(level) + (kDivisorGrows * push)) + (kRises * push);
   } else if (level > 0) {
     const double room = std::clamp(std::log2(((kNearlyFull * full_rate_) + 1) / (rate_ + 1)), 0.0, kMostRoom);
-    level -= ((kEbbs * std::clamp(calm, 0.5, 5.0)) + (kRoomTakenInASecond * room)) * seconds;
+    level -= ((kEbbs * std::clamp(calm - 2, 0.5, 5.0)) + (kRoomTakenInASecond * room)) * seconds;
   }
   const bool yields = strains.suspects_queue || strain > kNotableStrain || level > kHasLasted;
   const double on_background = before.on_background + ((yields ? kBackgroundRises : -kBackgroundFalls) * seconds);
@@ -117,11 +117,12 @@ void Pressure::count(Priority priority) {
 }
 
 // The level follows over seconds, so a long queue also sheds at once, and ever more steeply.
-double Pressure::whole() const {
-  const Strains now = strains();
-  const double excess = excess_of(std::max(now.of_network(), now.here));
+double Pressure::under(double strain) const {
+  const double excess = excess_of(strain);
   return level() + (excess * (0.75 + excess));
 }
+
+double Pressure::whole() const { return under(std::max(strains().of_network(), strains().here)); }
 
 double Pressure::on_searches() const {
   return whole() * std::min((1 - share_of_writes_) / (1 - kUsualShareOfWrites), 1.0);
@@ -137,6 +138,6 @@ bool Pressure::is_swamped() const { return strains().at_many > kSwampingStrain; 
 
 Duration Pressure::background_gap() const { return times(std::exp2(lasting().on_background) - 1, kFirstBackgroundGap); }
 
-Duration Pressure::stretched(Duration usual) const { return times(std::min(1 + whole(), kMostStretch), usual); }
+Duration Pressure::stretched(Duration usual) const { return times(std::min(1 + under(strains().of_network()), kMostStretch), usual); }
 
 }  // namespace mosaic::transport

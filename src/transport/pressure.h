@@ -72,6 +72,7 @@ class Pressure {
   Strains strains() const;
   Lasting after(Lasting before, Strains strains, Duration length) const;
   Lasting lasting() const;
+  double under(double strain) const;
   double whole() const;
 
   const Clock& clock_;
