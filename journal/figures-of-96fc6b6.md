@@ -109,7 +109,7 @@ hot words every 2 minutes. At half time two machines lost power for good, and tw
 - In the first 10 s of the faults, every publish was acknowledged, with a p99 of 4.2 s.
 - Ranges were short of copies for **128 s**, against a target of 60. That includes the capped peers' ranges, which [wait 2 minutes](../docs/suspension.md#coming-back) before a replacement.
 - A search adds 32 ms of CPU, 427 datagrams and 128 kB over all peers, and a publish 49 ms, 476 datagrams and 334 kB. An idle peer's second costs 0.96 ms and 5.0 datagrams.
-- The busiest peers are mostly [gateways](../docs/routing.md#gossip), which carry their machine's gossip on top of an ordinary share of the work.
+- The busiest peers are mostly [gateways](../docs/gossip.md), which carry their machine's gossip on top of an ordinary share of the work.
 
 The same machines were then put in **three regions**, 150 ms apart, with a new network of 2 images a peer and two spells of 70 s. For the first 25 s of the second spell,
 a tenth of the machines were cut off, all in one region. They are not counted.

@@ -14,4 +14,7 @@
 **Rejected, on paper.** A limit on how fast the whole network's load may grow would refuse honest bursts on strong machines, and one bulk client would shut every other user out for a second or two.
 Letting requests wait for half a second without refusing them only puts the same flood off.
 
-**Test.** `Hubs.TenTimesThePublishesThatTheyCarry` is an expected failure. It fails for real below 40% of the peak.
+**With [the door that reads ages](../door-by-age.md)** a flood on lines gets in for a third to two thirds of a second, and 3 to 5 s then go on draining it. A search's first messages are a small part of its cost, so the queue shows less than has been let in.
+Over a flood of 15 s, 120 peers keep 68 to 82% of their peak, or 33 to 44 requests a second. The door before kept 134% of its peak, but that was 22 a second.
+
+**Test.** `Teams.TenTimesWhatTheLinesCarry` and `StarvedMachines.TenTimesWhatTheyBear` are expected failures. `Hubs.TenTimesThePublishesThatTheyCarry` is an expected failure. It fails for real below 40% of the peak.

@@ -1,6 +1,6 @@
 # One machine's thin line makes healthy peers refuse requests
 
-**Open.**
+**Fixed** by [the new door](../door-by-age.md), in which the neighbours on one machine have one voice.
 
 **Found by** the simulator, in seed 4001981 at 32ec7dba. A fixer, a model, traced it.
 
@@ -12,4 +12,4 @@
 **Tried.** Counting the machines among all the members of a peer's ranges, and not among the samples. The seed then passes, but it differs from 22 s before the failure, so that proves little.
 It was left out of 0.6.0, since that meter decides all shedding, and a peer that samples only one machine would no longer see its own line fill.
 
-**Test.** `Signal.APeerDoesNotReportOneMachinesQueueAsItsOwn` expects the failure.
+**Test.** `CongestionMeter.ReportsNoQueueOfOneMachineAsItsOwn`.

@@ -17,13 +17,16 @@ constexpr Duration kStrainsHold = 500ms;
 // A flood keeps the queues full for a time in proportion to its size. So if the number that divides the load grows
 // this much a second, it ends near the right one.
 constexpr double kDivisorGrows = 4;
-// Steps a second: more under a long queue, and fewer without. The ebb quickens once nobody has queued for a while.
+// Steps a second: more under a long queue, and fewer without. The ebb quickens with each second in which
+// nobody queues, but only after these while the traffic is near what filled the network.
 constexpr double kRises = 0.7;
 constexpr double kEbbs = 0.2;
+constexpr double kSecondsToDoubtTheLimit = 3;
 constexpr double kMostLevel = 7;
 constexpr double kHasLasted = 0.5;
 // Far fewer requests than filled the network show how many steps of room there are.
-constexpr double kNearlyFull = 0.5;
+constexpr double kSomeRoom = 0.5;
+constexpr double kMuchRoom = 1;
 constexpr double kRoomTakenInASecond = 1.5;
 constexpr double kMostRoom = 3;
 constexpr Duration kRateRemembered = 400ms;
@@ -74,8 +77,9 @@ Pressure::Lasting Pressure::after(Lasting before, Strains strains, Duration leng
     const double push = std::min(excess_of(strain), 1.0) * seconds;
     level = std::log2(std::exp2(level) + (kDivisorGrows * push)) + (kRises * push);
   } else if (level > 0) {
-    const double room = std::clamp(std::log2(((kNearlyFull * full_rate_) + 1) / (rate_ + 1)), 0.0, kMostRoom);
-    level -= ((kEbbs * std::clamp(calm - 2, 0.5, 5.0)) + (kRoomTakenInASecond * room)) * seconds;
+    const double room = std::log2((full_rate_ + 1) / (rate_ + 1));
+    const double haste = std::clamp(room > kSomeRoom ? calm : calm - kSecondsToDoubtTheLimit, 0.5, 5.0);
+    level -= ((kEbbs * haste) + (kRoomTakenInASecond * std::clamp(room - kMuchRoom, 0.0, kMostRoom))) * seconds;
   }
   const bool yields = strains.suspects_queue || strain > kNotableStrain || level > kHasLasted;
   const double on_background = before.on_background + ((yields ? kBackgroundRises : -kBackgroundFalls) * seconds);

@@ -1,6 +1,7 @@
 #include <deque>
 
 #include "tests/transport/pair.h"
+#include "transport/congestion_meter.h"
 #include "transport/shared_clock.h"
 
 namespace mosaic::transport {
@@ -159,6 +160,24 @@ TEST_F(Congestion, RepliesThatSeemOlderThanTheirCallsLeaveTheDoorOpen) {
   }
   EXPECT_EQ(run(60s), 0);
   EXPECT_FALSE(peers.front().is_congested());
+}
+
+// A witness hears from the holders, but may itself have called only the peers of the slow machine.
+TEST(CongestionMeter, ReportsNoQueueOfOneMachineAsItsOwn) {
+  const auto report_after_calling = [](const Machines& machines) {
+    simulated::World world(1);
+    CongestionMeter meter(world.clock());
+    meter.set_machines(machines);
+    for (int step = 0; step < 100; ++step, world.run_for(50ms)) {
+      for (const auto& [peer, machine] : machines) {
+        meter.add_round_trip(peer, step < 50 ? 20ms : 1500ms, true);
+      }
+      meter.add_own_wait(0us);
+    }
+    return meter.report().queue;
+  };
+  EXPECT_EQ(report_after_calling({{{.host = 1, .port = 1}, 7}, {{.host = 2, .port = 1}, 7}}), 0ms);
+  EXPECT_GT(report_after_calling({{{.host = 1, .port = 1}, 7}, {{.host = 2, .port = 1}, 8}}), 500ms);
 }
 
 TEST(SharedClock, ALeapMakesNoDatagramLookOld) {

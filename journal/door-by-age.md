@@ -1,0 +1,84 @@
+# A door that reads the age of datagrams
+
+The rules are in [docs/routing.md](../docs/routing.md#overload). They replace [the pressure](pressure.md), its pace, and the meter's paths.
+
+## The problem, and how we knew
+
+[Among 60,160 peers](where-the-time-goes.md) the door admitted 44% of the searches while none completed. The queues stood in the machines' tunnels, where no thread feels them.
+`bench/starved.py` shows the same with 528 peers: 1.8% of the searches complete, and no publish. Even with a quiet control plane, 54% got in and 3.5% of those completed.
+
+The old door knew a line's queue only from heartbeats. Those go once a second, and half of the peers only listen. It also ignored the first 250 ms, and needed a third of the peers to agree.
+And it shed publishes first. In the simulator's floods it saved 0.1 to 0.9 of them a second, where their share was 5 to 10.
+
+## Three signals that we weighed
+
+At ten times the capacity, a message that is sent 0.1 s into the flood arrives after 1 s. So nothing that peers *tell* each other can shut the door in time. Only what a datagram shows by arriving can.
+
+| signal | verdict |
+| --- | --- |
+| The rate of arriving lookups, as before | Built again, and dropped. Behind a full line they arrive at the line's rate, which may be little over the usual one. With it 272 of 423 searches got in during a flood's first second, and without it 284 of 373. Acting on it before any queue showed gave 283 of 454 |
+| A knock: each search first times three neighbours | On paper. It needs no clock, but costs every search a round trip, which is a far one for a third of unlabelled peers |
+| **The age of each datagram, by a time that all share** | Chosen. It gives 35 samples a second in place of 3, with no datagram of its own. It costs 8 bytes, which [juries](juries.md) need anyway |
+
+The shared time follows the quickest clock. A peer judges ages by the offset that it had 3 to 6 s ago, so a leap blinds it for that long and never shuts a door.
+
+**Queues alone were not enough.** With three of eight machines queueing, the median peer reported 5 to 60 ms while searches took 2 s. A lower quantile would let one capped machine shut every door.
+What tells the two apart is whether searches get round the slow machines. So peers also report how long their last search took, and a few peers' queues count once most searches are late.
+Lateness alone counts for nothing, or a partition would shut the door.
+
+## What each step gained
+
+`mosaic-stress`, seed 1, at ten times the peak for 15 s. "Lines" is `line_overload_10 --peers 120`, and "starved" is `starved_10 --peers 192`. Figures are from the fourth second on.
+Each row adds to the one before. The peak is measured through the door and varies by a fifth between rows, so heed only large steps.
+
+| | lines: served a second; of the admitted searches | starved: the same |
+| --- | --- | --- |
+| 0.6.0 (over the whole flood) | 22 | |
+| ages in place of paths, one level, no pace | 12; 23% | |
+| repeated confirmations paid for one by one, hedges that earn nothing for lateness, and lateness by a search's last useful answer | 23; 50% | 37; 34% |
+| peers agree on the level, and take up room by their rate of requests | 17; 19% | **5; 3%** |
+| lateness by a search's whole time, room only without strain, and own queues that raise no level | 42; 99.6% | 65; 84% |
+| steeper, and no hedges while a third of the peers queue | 41; 95% | 68; 91% |
+| with [the constant control plane](constant-control.md), and late searches that ask no more in a flood | 44; 100% | 85; 95% |
+| the final rule, on seeds 1 to 4 and on seed 1 | 49, 55, 48, 40; 99.5, 100, 100, 79% | 97; 98% |
+
+The last row was before the ebb was slowed near the limit, which took the fourth seed to 46 and 99%.
+
+On real peers, `bench/starved.py` at the full share, one run each on a busy computer:
+
+| | complete a second | of the admitted | publishes a second | control datagrams in a peer's second |
+| --- | --- | --- | --- | --- |
+| 0.6.0 (whole spell) | 1.6 | 4% | 0 | 35 |
+| the new door alone | 1.0 | 4% | 0 | 37 |
+| and the control plane | 7 | 46% | 1.5 | 12 |
+| and confirmations as a fallback paid for under pressure | 36 | 87% | 2.6 | 8.1 |
+| and no quick ebb while anybody queues, and lateness from 200 ms | 35 | 95% | 7.5 | 6.8 |
+
+**No part helps alone.** The old control plane fills the slow machines by itself, whatever the door does. And the free fallback to confirmations trebled a search's cost just when the keepers' polls were late, which kept them late.
+
+## Wrong guesses
+
+| we thought | what happened |
+| --- | --- |
+| Each peer can find its level alone | Those on quick machines saw least, and let nearly all in. The mean level was 3.4 while a fifth got in |
+| A low rate of requests means room | It also falls behind a full line. The level ebbed by 4.5 steps a second in the worst of the flood |
+| A search that timed out says nothing, and only answers count | Searches that failed for an empty account then looked quick |
+| A peer's neighbours show how far the network reaches | A tester's far clients around near holders had 13% of their searches refused for good. Peers now also take the reach that most others report |
+| A path's first round trip is its distance | Witnesses are first called in an overload, so 4 s passed for distance |
+| Everybody can read ages | Nobody follows a guest's time. After the holders had restarted, a guest refused 40% of its searches. The same tester found it |
+| One slow machine is outvoted | Its peers were most of a small network's senders. They now have one voice |
+| A short excess on the line is a queue | Paths that became 30 ms longer made 64 racing publishes go one at a time |
+| The ebb can quicken whenever nobody queues | It overshot the capacity by half before any queue showed |
+
+## What it costs
+
+- The frame grew from 36 to 48 bytes, and the datagram with it. That took a fill over a line with a short queue from over 4 MB/s to 3.96, so its window now opens by 0.27 a round trip in place of 0.25.
+- Publishes keep their share, so fewer searches are served in a flood of both. Among 6 simulated peers it is 104 and 9 a second, where it was 118 and 0.1.
+- A flood of publishes alone leaves searches 45 to 62% among 360 peers.
+- The pace, the wary and swamped states and the surges are gone. The window for publishes, the turns of background work and the patience with hubs remain, so it is not yet one rule.
+
+## What is left
+
+- [The first 3 to 5 s](bugs/a-floods-first-seconds.md) of a tenfold flood.
+- The slowest eighth of the machines sets the capacity of `starved.py`, since askers keep choosing them and every publish waits for them.
+- Clean-up has no share of its own, and a search is not charged for the records that it reads.
