@@ -148,8 +148,9 @@ void CongestionMeter::add_own_wait(Duration waited) {
 
 CongestionMeter::Report CongestionMeter::report() const {
   const Duration in_thread = thread_.standing();
-  // A bearable delay on the line may as well be a longer path, and nobody should wait for that.
-  return {.queue = std::max(in_line_ - Pressure::kBearableQueue, 0us) + in_thread,
+  // Without pressure, a bearable delay on the line may as well be a longer path, and nobody should wait for that.
+  const Duration doubt = pressure_.level_to_tell() > 0 ? 0us : Pressure::kBearableQueue;
+  return {.queue = std::max(in_line_ - doubt, 0us) + in_thread,
           .strain = pressure_.strain_of(in_line_, in_thread),
           .lateness = clock_.now() <= answered_at_ + kLatenessTold ? std::optional(own_lateness_) : std::nullopt};
 }
