@@ -119,12 +119,18 @@ std::vector<PeerInfo> ClockChoice::further_clocks(ClockQuorum expected) {
   const auto wants_more = [&] {
     return !expected.has_a_machine_to_spare() && expected.machines() < peers_.machine_count();
   };
-  if (wants_more()) {
+  // At a peer without a label, both far clocks may have been drawn from one region.
+  const auto adds_a_region = [&](const PeerInfo& peer) {
+    ClockQuorum with = expected;
+    with.count(peer);
+    return expected.lacks_a_region() && !with.lacks_a_region();
+  };
+  if (wants_more() || expected.lacks_a_region()) {
     // A sample could miss a small machine that cannot be spared.
     const size_t considered = peers_.count() < kLeastPeersForTeams ? peers_.count() : kPeersConsidered;
     for (const PeerInfo& peer : by_latency(peers_.sample(considered))) {
       const PeerRow* row = peers_.find(peer.id);
-      if (wants_more() && row != nullptr && !row->is_out() && expected.count(peer)) {
+      if ((wants_more() || adds_a_region(peer)) && row != nullptr && !row->is_out() && expected.count(peer)) {
         chosen.push_back(peer);
       }
     }
