@@ -484,3 +484,73 @@ Four testers, models that wrote none of these changes, read them and did not run
 | the tests of placeholders, of returning rescans and of unclosed quotes | More cases, and fewer marks | as strict, or stricter |
 | `ConfineToSockets.LeavesNoWayToFilesOrProcesses`, the shifted clocks, and the mutation `tombstone-covers-nothing` | They work under the sanitizers, and it compiles | as strict |
 | thread builds | Races with a frame of libheif are suppressed | **Looser.** That also covers the extractor, though only a test had a false report |
+
+## For 0.7.0
+
+A tester, a model that wrote none of these changes, [read them](breaking-0.7.0.md) as they landed.
+
+### The door
+
+| test | change | verdict |
+| --- | --- | --- |
+| `Teams.TenTimesWhatTheLinesCarry` | It passed at ad6085a2, and is now an [expected failure](bugs/a-floods-first-seconds.md) down to 60% of the peak over the whole flood. From the fourth second it must keep 80% | **A regression by that figure, and looser.** The old door's peak was 17 a second and it served 22. The new one's is about 50, and it serves about 39 |
+| every row of an overload | It must also keep 80% from the fourth second, and complete 95% of the admitted searches | stricter |
+| `pressure_test.cpp` | Rewritten around a queue that answers to the door. Searches must all pass 5 s after a flood, where it was 1 s | **Looser** there. The tests of the pace went with it, also that of a flood that comes back. The new one plays three floods in a row |
+| `Signal.*`, `LongerPath.ThatAlsoLosesMuch…` | They fed the meter's paths. `congestion_test.cpp` plays the faults on whole peers, and `short_buffers_3` the line that overflows | A path that has become longer may now shed for its first seconds: **looser** |
+| `LongerPath.ResendsOfWhatWasOnlyLate…` | It demands no pressure, where it demanded a congestion under 3 ms | about as strict |
+| `Teams.AClientShedsSearchesWhileTheHoldersAreCongested` | The holders' threads queue, where all paths of an idle network became 400 ms longer | That now refuses nothing, on purpose |
+| `AdmissionTest`: the wary peer, batches of searches, and publishes that yield first | Deleted with their rules. A second publish does not wait | |
+| `AdmissionTest`: `searches_admitted_of_100`, `ASlightQueueThatPasses…` | The searches do not wait, since the fixture's queue ends meanwhile. The slight queue is 150 ms, for 95 | as strict |
+| `witness-reports-a-slow-machines-queue` | It was an expected failure, and must now pass | stricter |
+
+### The control plane
+
+| test | change | why |
+| --- | --- | --- |
+| `Teams.APeerThatLostItsRangesUnderCongestionTakesSearchesAfterwards` | the peer is cut off for 30 s, not 10 | Setup only. Congestion now excuses 10 s of silence, so the peer kept its ranges. The assertions are the same. |
+| `Gate.OpensBesideOneStragglerInAHundredWhoseRangesCarryOn` | the straggler hears within 12 s, not 5 | **Looser.** A level spreads only with routine calls, and idle ones are rarer. No document promises a time. |
+| `WideReads.TurnFromMachinesThatAreALittleSlowAndBackWhenTheyRecover` | over 0.85 of the usual share, and over 0.92 two rounds later; was over 0.9 | **Looser at first, then stricter.** Other gossip timing drew 0.88, 0.94, 0.97. No code of reads changed. |
+| `VotersOfKeyZero.RestartTogetherAndTheirMarkCostsNoRequest` | skips as the open bug `searches-fail-just-after-a-mark` if 97 to 100% are complete | It failed since the new level, before these changes. |
+
+### The new level
+
+| test | change | why |
+| --- | --- | --- |
+| `SearchingManyWords.CountsAsFailedAndNotAsPrunedWhenTimeRunsOut` | steps of 10 µs up to 5 ms, not 1 ms; same assertions | the founding's timing shifted, and the replies fell between two coarse steps (1,250 and 1,562 µs) |
+| `ForksBeforePartStamps.ASyncOfALostListing…` (expected failure) | now `Recovered.ASyncOfALostListing…`, which must pass | level 1 is gone |
+| `Forks.NoListingOfAnEarlierLevelBorrowsAText`, `Pair.NameAServerOfVersion4ByItsHello` | deleted with their mechanisms | no level 1, no probe for wire version 4 |
+| `test_a_damaged_membership_is_written_again_from_an_invite` | format 2 for 1 | new format number |
+| fuzz `ask_as_guest`, `receive_frames` | one level; levels relative to the first | |
+| tests/levels/1.txt, 2.txt | replaced by 3.txt | those levels are no longer spoken |
+
+### Restarts
+
+- `Crashes.ComparingCopiesIsPacedUnlessTheRangeWaitsForIt` and the `Return` fixture needed a comparison of equal copies to be slow. Their stores now keep no sums, as those of format 1 do. Limits and workloads are unchanged. `LongList.IsReadAtTheRepairRate` shows the pacing with sums.
+- `test_a_flipped_bit_in_another_posting_at_each_holder_loses_nothing` relied on a restart to read the damage. It now also audits the four images, and requires that every holder found damage and that four copies are back.
+- The mutations `stretch-taken-for-equal` and `unanswered-page-skipped` name the new lines.
+
+### The trial
+
+- tests/end_to_end/test_machines.py: the whole trial now runs every step (also budget, sudden, overload). Its sum of datagrams by method became the sum of methods and other kinds, still exact. A spell's `share` moved into each part.
+- bench/machines/summary.py, targets: 99.9% of requests now applies to machines whose hosts take at most a third, and 99% to all; from 1,000 peers on, the busiest peer's targets are those above; in a flood only wrong answers, admitted searches and the wait for `busy` have targets.
+
+### Crowds
+
+- `test_weaker_copies_of_a_small_part_do_not_hide_the_best` (two cases) and `test_pictures_that_are_only_similar_do_not_hide_the_copy_of_their_logo` lost their marks of expected failure. Their bodies are unchanged.
+
+### Syncs
+
+- Unlike the verdict above, f1980d93 had loosened `RefusesAQuoteThatALaterRowCloses`. Its case on another site is back, in `RefusesASwallowedRowWhateverItsUrl` (108 tables), and 7 more tables are in the old test.
+- Now strict, were expected failures: a placeholder at one URL and at one signed URL; a BMP copied as text; both unclosed quotes; both rows cut before a link; five shapes of signed URLs; the rescan first synced with its original.
+- **Reversed on purpose** (a new refusal):
+  - `ReadsAQuotedTextOfSeveralLinesWithALink`: its last line `http://b/smith.pdf, p. 4` is byte for byte a swallowed row on another site, so it became `See http://...`.
+  - Four tests that short rows of URLs are read (`..._are_no_cut` twice, `..._is_no_cut`, `test_a_dead_link_fails_alone...`) became `test_short_rows_of_urls_are_read_once_confirmed...` and `RefusesALinkThatMayBeTheRestOfARow`. `test_a_row_that_is_cut_just_before_a_link_to_its_own_site...` lost its variant without endings, which that table has.
+  - `test_a_removed_picture_that_takes_its_name_keeps_no_deleted_one` became `test_a_picture_that_a_removed_one_has_overwritten_is_named_with_its_removal`: the listing stays until its advice is pasted.
+  - `test_a_picture_that_is_back_after_a_placeholder_is_not_skipped` became `test_a_picture_that_is_back_takes_its_place_again`.
+  - Nine tests overwrote a file by another work, unasked. They now confirm it, or use a rescan, and assert the same: `renumbered_files_are_not_taken_for_removed_ones`, `a_withdrawal_that_no_sync_has_seen...`, `..._moves_back_to_a_leftover_name...`, `a_namesake_that_is_published_meanwhile_stays`, and the stories `put back survives renumbering`, `found after renumbering back`, `two files held moves to a third`, `new pictures at the old path`, `folders may be renumbered back`.
+  - `test_a_newer_title_is_shown_before_it_is_replaced` presses the new button in place of Save.
+- **Moved:** 146 of the 209 tests of tests/system/test_sync_X.py and test_manifests.py are 240 stories in tests/app/sync/stories/X.txt, under their old names. Their steps and results were recorded on real peers. 63 stay (all of test_sync_damage.py, every fault, dry runs, undo files, real looks, and 15 from end to end).
+  702 cases in 265 s became 223 in 135 s and 0.8 s of stories (3 cores, one run each).
+  Stricter: a story checks the whole catalogue. **Weaker:** it gives the plan all holdings, so it does not play which notes the survey reads, the sender, the cache, real looks, or hard and soft links. The stories alone catch 14 of the 18 mutations of sync.toml, and the random histories the other 4.
+  To close that gap, tests/system/test_sync_stories.py plays every fourth story on real peers (59 cases, 28 s), and all with MOSAIC_ALL_STORIES=1 (253 passed, 106 s). With it the real tests take 163 s, for 265. Links are still played only by the tests that stayed.
+

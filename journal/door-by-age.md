@@ -68,6 +68,8 @@ On real peers, `bench/starved.py` at the full share, one run each on a busy comp
 | Everybody can read ages | Nobody follows a guest's time. After the holders had restarted, a guest refused 40% of its searches. The same tester found it |
 | One slow machine is outvoted | Its peers were most of a small network's senders. They now have one voice |
 | A short excess on the line is a queue | Paths that became 30 ms longer made 64 racing publishes go one at a time |
+| Then the first 50 ms can always be left out | Floods on 12 peers' lines kept 56 to 89% of the peak on six seeds, and got holders suspended. Counting them under pressure gave 91 to 101% |
+| Ages make the share of lost datagrams needless | [A short buffer](bugs/short-buffers-are-overrun.md) overflows unseen |
 | The ebb can quicken whenever nobody queues | It overshot the capacity by half before any queue showed |
 
 ## What it costs
@@ -81,4 +83,5 @@ On real peers, `bench/starved.py` at the full share, one run each on a busy comp
 
 - [The first 3 to 5 s](bugs/a-floods-first-seconds.md) of a tenfold flood.
 - The slowest eighth of the machines sets the capacity of `starved.py`, since askers keep choosing them and every publish waits for them.
+- By reading, at full size some machine always queues. So a partition that makes most searches late would shed the others too.
 - Clean-up has no share of its own, and a search is not charged for the records that it reads.

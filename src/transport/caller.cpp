@@ -165,6 +165,9 @@ void Caller::on_silence(Call& call) {
 
 void Caller::note_progress(Call& call, bool was_only_late) {
   const bool was_resent = std::exchange(call.awaits_rescue, false);
+  if (call.options.resend) {
+    meter_.line().add_delivery(was_resent && !was_only_late);
+  }
   if (was_resent && !meter_.is_congested()) {
     // Lateness must never earn more resends than it has cost.
     was_only_late ? retries_.earn(1) : retries_.note_rescue();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <utility>
 
 namespace mosaic::transport {
@@ -13,6 +14,11 @@ constexpr Duration kLongestPause = 250ms;
 constexpr Duration kShortestFlow = 50ms;
 constexpr Duration kQueuesRemembered = 5s;
 constexpr Duration kBeatAndDelay = 1500ms;
+// A short queue that overflows would be longer if it could.
+constexpr double kLossOfAFullQueue = 0.15;
+constexpr double kDeliveriesRemembered = 32;
+constexpr int kWeightOfAFullQueue = 10;
+constexpr Duration kLongestFullQueue = 250ms;
 constexpr size_t kMaxPaths = 16;
 constexpr Duration kPathLife = 30s;
 // A path that has become longer is followed by this much a second.
@@ -35,6 +41,10 @@ Duration LineQueue::Delays::standing(Time now) const {
 Duration LineQueue::Delays::lately(Time now) const {
   const Time since = now - kBeatAndDelay;
   return latest_.reached_by_most(std::max<size_t>(latest_.count_since(since), 2), since);
+}
+
+void LineQueue::add_delivery(bool was_lost) {
+  share_lost_ = std::lerp(share_lost_, was_lost ? 1.0 : 0.0, 1 / kDeliveriesRemembered);
 }
 
 void LineQueue::note_queues_elsewhere() { queues_until_ = clock_.now() + kQueuesRemembered; }
@@ -66,7 +76,9 @@ Duration LineQueue::reach() const {
 Duration LineQueue::standing() const {
   const Time now = clock_.now();
   const Duration usual = reach();
-  return std::max({ages_.standing(now) - usual, (round_trips_.standing(now) - usual) / 2, 0us});
+  const Duration queue = std::max({ages_.standing(now) - usual, (round_trips_.standing(now) - usual) / 2, 0us});
+  return share_lost_ > kLossOfAFullQueue ? std::max(queue, std::min(kWeightOfAFullQueue * queue, kLongestFullQueue))
+                                         : queue;
 }
 
 Duration LineQueue::suspected() const { return std::max(round_trips_.lately(clock_.now()) - reach(), 0us); }

@@ -19,6 +19,8 @@ class LineQueue {
   void time_path(Address to, Duration round_trip);
   // Another peer's `own_reach`. All of this one's neighbours may happen to be near.
   void add_reach(Address from, Duration reach) { reaches_.add(from, reach, clock_.now()); }
+  // A call that is sent again if need be has got further: at once, or only by making up for a lost datagram.
+  void add_delivery(bool was_lost);
   void note_queues_elsewhere();
 
   Duration standing() const;
@@ -57,6 +59,7 @@ class LineQueue {
   LatestFigures<Duration> reaches_;
   const Time started_at_ = clock_.now();
   Time queues_until_{};
+  double share_lost_ = 0;
 };
 
 }  // namespace mosaic::transport

@@ -199,11 +199,12 @@ void weaken_processors(Trial& trial) {
 }
 
 // The same for their lines, whose queues no peer sees in its socket.
-void narrow_lines(Trial& trial) {
+void narrow_lines(Duration longest_queue, Trial& trial) {
   constexpr double kBytesPerSecondInAll = 12e6;
   const double rate = kBytesPerSecondInAll / static_cast<double>(trial.options().machines);
   for (simulated::Machine* machine : trial.machines()) {
-    machine->line.set_quality({.bytes_per_second_up = rate, .bytes_per_second_down = rate});
+    machine->line.set_quality(
+        {.bytes_per_second_up = rate, .bytes_per_second_down = rate, .longest_queue = longest_queue});
   }
 }
 
@@ -273,7 +274,7 @@ void require_no_suspension(const Trial& trial, Spell spell, Report& report) {
   report.at_most("seconds in which a holder was suspended", seconds, 0);
 }
 
-void overload(double factor, void (*weaken)(Trial&), Trial& trial, Report& report) {
+void overload(double factor, const std::function<void(Trial&)>& weaken, Trial& trial, Report& report) {
   weaken(trial);
   const Spell calm = trial.run_calm();
   const double peak = begin_flood(factor, trial);
@@ -567,8 +568,9 @@ std::vector<Row> make_rows() {
   }
   rows.insert(rows.end(), {{"overload_3", std::bind_front(overload, 3, weaken_processors)},
                            {"overload_10", std::bind_front(overload, 10, weaken_processors)},
-                           {"line_overload_3", std::bind_front(overload, 3, narrow_lines)},
-                           {"line_overload_10", std::bind_front(overload, 10, narrow_lines)},
+                           {"line_overload_3", std::bind_front(overload, 3, std::bind_front(narrow_lines, 500ms))},
+                           {"line_overload_10", std::bind_front(overload, 10, std::bind_front(narrow_lines, 500ms))},
+                           {"short_buffers_3", std::bind_front(overload, 3, std::bind_front(narrow_lines, 40ms))},
                            {"starved_2", std::bind_front(overload, 2, starve_machines), with_starved_machines},
                            {"starved_10", std::bind_front(overload, 10, starve_machines), with_starved_machines},
                            {"publish_flood", publish_flood},

@@ -54,6 +54,15 @@ TEST(TwelvePeers, OneLosesAFifthOfItsDatagrams) { expect_passes("loss_20", {.pee
 TEST(TwelvePeers, OneIsStoppedThreeQuartersOfTheTime) { expect_passes("stutter_75", {.peers = 12}); }
 TEST(TwelvePeers, ThreeTimesCapacity) { expect_passes("overload_3", {.peers = 12, .length = 8s}); }
 TEST(TwelvePeers, TenTimesWhatTheLinesCarry) { expect_passes("line_overload_10", {.peers = 12}); }
+TEST(TwelvePeers, ThreeTimesWhatLinesWithShortBuffersCarry) {
+  expect_open_bug("short-buffers-are-overrun",
+                  {{"goodput, % of peak", {.least = 20}},
+                   {"goodput after 3 s, % of peak", {.least = 20}},
+                   {"% of admitted searches complete, after 3 s", {}},
+                   {"seconds until service is back", {}},
+                   {"seconds until traffic is calm", {}}},
+                  "short_buffers_3", {.peers = 12});
+}
 TEST(TwelvePeers, ATenthIsCutOff) { expect_passes("partition_tenth", {.peers = 12}); }
 TEST(TwelvePeers, HalfAreCutOff) { expect_passes("partition_half", {.peers = 12}); }
 
