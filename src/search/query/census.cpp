@@ -47,7 +47,7 @@ std::vector<size_t> Census::filled() const {
   return lookups_where([&](size_t i, const storage::Hit& last) {
     const bool looks_alike =
         is_proven && may_be_shared(findings_[i]) && (is_bare() || is_about_as_near(last.distance, usual_end_));
-    return std::ranges::binary_search(surely_filled_, i) || (looks_alike && is_in_crowd(findings_[i], last));
+    return is_sure(i) || (looks_alike && may_be_in_crowd(findings_[i], last));
   });
 }
 
@@ -75,8 +75,8 @@ bool Census::is_as_near_as_strays(const storage::Hit& hit) const {
 }
 
 bool Census::is_in_crowd(const Findings& found, const storage::Hit& hit) const {
-  return found.closeness(hit) > 0 || hit.distance < found.limit_of_near() || is_as_near_as_strays(hit) ||
-         (found.may_match(hit) && member_set_.contains(hit.image));
+  return found.closeness(hit) > 0 || hit.distance < found.limit_of_near() ||
+         (may_match(found, hit) && member_set_.contains(hit.image));
 }
 
 bool Census::is_surely_filled(const Findings& found) const {

@@ -5,6 +5,7 @@
 // crowd of any size. Its end has not been seen until wider lookups meet them again. See journal/sounding-the-crowd.md.
 #pragma once
 
+#include <algorithm>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <functional>
 #include <span>
@@ -24,6 +25,7 @@ class Census {
   bool is_bare() const { return least_sharers_ > 0; }
   // The positions of the lookups whose first hits were seen to be taken up by the crowd.
   const std::vector<size_t>& surely_filled() const { return surely_filled_; }
+  bool is_sure(size_t position) const { return std::ranges::binary_search(surely_filled_, position); }
   // Those, and the lookups that look like them.
   std::vector<size_t> filled() const;
   // Those whose first hits end in a member, whatever the verdicts.
@@ -41,6 +43,10 @@ class Census {
   bool may_be_shared(const Findings& found) const { return sharers_[found.descriptor] >= least_sharers_; }
   bool is_as_near_as_strays(const storage::Hit& hit) const;
   bool is_in_crowd(const Findings& found, const storage::Hit& hit) const;
+  // In a dense collection that is true of strangers too, so it cannot tell where a crowd ends.
+  bool may_be_in_crowd(const Findings& found, const storage::Hit& hit) const {
+    return is_in_crowd(found, hit) || is_as_near_as_strays(hit);
+  }
   bool is_surely_filled(const Findings& found) const;
   // `counts` is given each position whose lookup had all its first hits, and the last of those.
   std::vector<size_t> lookups_where(const std::function<bool(size_t, const storage::Hit&)>& counts) const;

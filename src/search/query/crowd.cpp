@@ -6,6 +6,7 @@
 #include <functional>
 #include <iterator>
 #include <ranges>
+#include <tuple>
 
 #include "search/query/census.h"
 
@@ -57,14 +58,14 @@ class Follower {
            std::vector<size_t> filled)
       : findings_(findings), shortlist_(shortlist), census_(census), followed_(std::move(filled)) {
     // Each verdict can show further lookups to be filled, which is no reason to begin anew.
-    std::ranges::sort(followed_, {}, [&](size_t i) { return std::pair(-findings[i].wanted_hits, i); });
+    std::ranges::sort(followed_, {}, [&](size_t i) { return std::tuple(-findings[i].wanted_hits, !census.is_sure(i), i); });
     followed_.resize(std::min(followed_.size(), kFollowedLookups));
   }
 
   // Widens lookups up to `most_hits`, and then reads every member, or only the promising ones.
   Crowd next(size_t most_hits, bool reads_all) const {
     Crowd crowd{.is_cut_short = census_.members().size() > Shortlist::kWidestHits};
-    if (const auto open = census_.unfinished(followed_); is_share(open.size(), followed_.size(), kLeastFilledShare)) {
+    if (const auto open = census_.unfinished(followed_); may_hide_a_copy(open)) {
       crowd.is_cut_short = true;
       std::ranges::copy_if(open, std::back_inserter(crowd.to_widen),
                            [&](size_t i) { return findings_[i].wanted_hits < most_hits; });
@@ -82,6 +83,15 @@ class Follower {
   }
 
  private:
+  // Lookups that only look like the crowd's may be full of strangers, and must not outvote the others.
+  bool may_hide_a_copy(std::span<const size_t> open) const {
+    const auto count_sure = [this](std::span<const size_t> positions) -> size_t {
+      return std::ranges::count_if(positions, [this](size_t i) { return census_.is_sure(i); });
+    };
+    return is_share(open.size(), followed_.size(), kLeastFilledShare) ||
+           (count_sure(open) >= kLeastRecurrence && is_share(count_sure(open), count_sure(followed_), kLeastFilledShare));
+  }
+
   // Best first, without the withheld.
   std::vector<std::pair<float, dht::Key>> ranking() const {
     boost::unordered_flat_map<dht::Key, Showing, std::hash<dht::Key>> promises;

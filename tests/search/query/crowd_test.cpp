@@ -18,6 +18,8 @@ struct Swarm {
   size_t lookups = 0;
   // Of the distances, over their mean.
   float spread = 0.125;
+  // Strangers are endless, and nearly as near.
+  bool is_dense = false;
 };
 
 // Each copy has 70% of the descriptors that the swarm shares. The other lookups meet only strangers.
@@ -36,8 +38,8 @@ class ASwarm : public testing::TestWithParam<Swarm> {
 
   static void look_up(Findings& found) {
     const bool is_shared = found.descriptor < GetParam().lookups;
-    const float mean = is_shared ? GetParam().distance : 800;
-    const uint64_t images = is_shared ? GetParam().copies : 1000;
+    const float mean = is_shared ? GetParam().distance : (GetParam().is_dense ? 300 : 800);
+    const uint64_t images = is_shared ? GetParam().copies : (GetParam().is_dense ? 400'000'000 : 1000);
     std::mt19937_64 random(found.descriptor);
     std::normal_distribution<float> distance(mean, mean * GetParam().spread);
     std::vector<storage::Hit> hits;
@@ -92,7 +94,7 @@ INSTANTIATE_TEST_SUITE_P(Of, ASwarm,
                                          Swarm{"AThousandFaintOnes", 1000, 340, 88},
                                          Swarm{"AMillionFaintOnes", 1'000'000, 340, 88},
                                          Swarm{"AMillionOfUnevenQuality", 1'000'000, 300, 88, 0.2},
-                                         Swarm{"AMillionOfASmallPart", 1'000'000, 200, 10}),
+                                         Swarm{"HundredsAmongDenseStrangers", 600, 240, 24, 0.06, true}, Swarm{"AMillionAmongDenseStrangers", 1'000'000, 240, 24, 0.06, true}, Swarm{"AMillionOfASmallPart", 1'000'000, 200, 10}),
                          [](const auto& test) { return test.param.name; });
 
 }  // namespace
