@@ -36,12 +36,40 @@ Nothing in that depends on the crowd's size: `ASwarm` has ten million.
 **Sounding.** The rule needs copies to start from, and a faint crowd gives no votes. So if four lookups end nearer than 300 and yet not near by their background, one of a search's two probes goes to a hit of the fourth nearest.
 In small collections ordinary searches had 0 to 2 such lookups. In a dense one most will have them, and then pay one datagram each way. Once a probe proves a copy, the next go to its neighbours, and to lookups that end about as near.
 
+**A wrong first try** also widened for as long as the last hit was about as near as the strays. Among dense strangers that has no end, and 600 copies stayed `partial`. A model of the hits showed it.
+
+**What remains.** A crowd whose nearest hits are no nearer than the strangers' in other lookups is not sounded. And of 12 searches among 3,000 copies of a part so faint that most were only `similar`, 2 were complete without the best.
+
 **A bug on the way.** A wider lookup replaces its first four hits, and ties then go by key. So the copies that had shown a small crowd vanished from the hits that were examined. That is likely why two cases of [the small part](bugs/copies-of-a-small-part-hid-the-best.md) failed now and then. The first hits are now kept.
 
 ## Shared parts
 
 The report gave no recipe for its collection: 27 records against 4.6 in 0.5.0. Neither `mosaic load` nor repeated textures show it. Distinct descriptors that many bare images share do, since those images are copies by the verdict.
 The search then followed them and read them all, with hundreds of strangers that recur by chance in wide lookups.
+
+Twelve peers on three cores held 1,000 images, and answered 300 searches one at a time. Each cell has the records that a search read and its p99 in ms, of one run.
+
+| images that share | 0.5.0 | ad6085a2 | after |
+| --- | --- | --- | --- |
+| 30% have one of two parts of 50 descriptors | 12.1, 33 | 55, 99 | 6.9, 25 |
+| 30% have 50 of a texture's 150 | 11.6, 31 | 32, 56 | 7.6, 29 |
+| 15% have 120 of 200, with more noise | 7.8, 27 | 35, 70 | 6.6, 26 |
+| 30% have 20, with more noise | 8.5, 30 | 20, 78 | 7.0, 33 |
+| 30% repeat 4 descriptors | 2.5, 14 | 2.8, 13 | 2.5, 15 |
+
+Then `mosaic load --sharing 0.15` sent 80 searches a second, to each version in turn, on three new seeds. The computer's other cores were busy.
+
+| | 0.5.0 | ad6085a2 | after |
+| --- | --- | --- | --- |
+| records a search | 6.9, 6.3, 6.0 | 14.1, 15.0, 12.6 | 5.1, 5.4, 5.1 |
+| p99, ms | 20, 17, 17 | 58, 55, 61 | **29, 27, 20** |
+| p50, ms | 2.8, 3.4, 3.3 | 5.8, 5.7, 6.0 | 5.7, 5.2, 4.5 |
+| datagrams a search | 89, 80, 75 | 234, 243, 211 | 97, 105, 100 |
+
+So fewer records are read than in 0.5.0, but its p99 is **missed**. Such a search still takes a round or two to widen, which 0.5.0 left out. The median shows that every search has also become slower since then, probably by the confirmation of records.
+
+**Recall** was measured on one network's data, before and after. Of 2,000 hard synthetic copies 97.75% and 97.65% came first, and with `--sharing 0.15` 97.45% both times. False alarms were the same.
+694 searches by photographs among 1,151, with every edit and overlay of `bench/pictures`, had the same counts in every row.
 
 **What we do.** Where bare images share less than half of the lookups, hits rank them. Votes have favoured the nearest already, so a promise only asks who has more of the part, or less else.
 A hit lacks its image's size, but has an ordinal, and the greatest of many ordinals tells the size. Only images that promise a quarter more than the last result are read. The votes' ten spare candidates go unread once a crowd shows.
