@@ -58,7 +58,8 @@ class Follower {
            std::vector<size_t> filled)
       : findings_(findings), shortlist_(shortlist), census_(census), followed_(std::move(filled)) {
     // Each verdict can show further lookups to be filled, which is no reason to begin anew.
-    std::ranges::sort(followed_, {}, [&](size_t i) { return std::tuple(-findings[i].wanted_hits, !census.is_sure(i), i); });
+    std::ranges::sort(followed_, {},
+                      [&](size_t i) { return std::tuple(-findings[i].wanted_hits, !census.is_sure(i), i); });
     followed_.resize(std::min(followed_.size(), kFollowedLookups));
   }
 
@@ -89,7 +90,8 @@ class Follower {
       return std::ranges::count_if(positions, [this](size_t i) { return census_.is_sure(i); });
     };
     return is_share(open.size(), followed_.size(), kLeastFilledShare) ||
-           (count_sure(open) >= kLeastRecurrence && is_share(count_sure(open), count_sure(followed_), kLeastFilledShare));
+           (count_sure(open) >= kLeastRecurrence &&
+            is_share(count_sure(open), count_sure(followed_), kLeastFilledShare));
   }
 
   // Best first, without the withheld.

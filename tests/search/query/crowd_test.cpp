@@ -94,7 +94,9 @@ INSTANTIATE_TEST_SUITE_P(Of, ASwarm,
                                          Swarm{"AThousandFaintOnes", 1000, 340, 88},
                                          Swarm{"AMillionFaintOnes", 1'000'000, 340, 88},
                                          Swarm{"AMillionOfUnevenQuality", 1'000'000, 300, 88, 0.2},
-                                         Swarm{"HundredsAmongDenseStrangers", 600, 240, 24, 0.06, true}, Swarm{"AMillionAmongDenseStrangers", 1'000'000, 240, 24, 0.06, true}, Swarm{"AMillionOfASmallPart", 1'000'000, 200, 10}),
+                                         Swarm{"HundredsAmongDenseStrangers", 600, 240, 24, 0.06, true},
+                                         Swarm{"AMillionAmongDenseStrangers", 1'000'000, 240, 24, 0.06, true},
+                                         Swarm{"AMillionOfASmallPart", 1'000'000, 200, 10}),
                          [](const auto& test) { return test.param.name; });
 
 }  // namespace
