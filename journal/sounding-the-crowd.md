@@ -34,9 +34,12 @@ Its lookups are widened until three quarters of the strays turn up a second time
 Nothing in that depends on the crowd's size: `ASwarm` has ten million.
 
 **Sounding.** The rule needs copies to start from, and a faint crowd gives no votes. So if four lookups end nearer than 300 and yet not near by their background, one of a search's two probes goes to a hit of the fourth nearest.
-In small collections ordinary searches had 0 to 2 such lookups. In a dense one most will have them, and then pay one datagram each way. Once a probe proves a copy, the next go to its neighbours, and to lookups that end about as near.
+In small collections ordinary searches had 0 to 2 such lookups. **At the density of 400 million every search has them**: `density_bench` gives 2.9 records for a hard query in place of 1.9, with the same recall. That probe is one datagram each way if its sample dismisses it, which that model does not show.
+The first version sounded anew after a miss, and read 3.9. Once a probe proves a copy, the next go to its neighbours, and to lookups that end about as near.
 
 **A wrong first try** also widened for as long as the last hit was about as near as the strays. Among dense strangers that has no end, and 600 copies stayed `partial`. A model of the hits showed it.
+
+**The first version also had a gap** between its two tests. A dozen strays can be met by luck while under a quarter of the last hits recur. Of 240 modelled crowds of 4,000 to 16,000, 7 failed their test so. One of a lookup's last eight hits now suffices, and none fails.
 
 **What remains.** A crowd whose nearest hits are no nearer than the strangers' in other lookups is not sounded. And of 12 searches among 3,000 copies of a part so faint that most were only `similar`, 2 were complete without the best.
 

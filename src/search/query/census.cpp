@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <ranges>
 #include <utility>
 
 namespace mosaic::search {
@@ -15,6 +16,8 @@ constexpr size_t kLeastSharers = 3;
 constexpr size_t kLeastSharersPercent = 12;
 // Once so many strays have been met again, the members of their crowd recur too, and those tell its end.
 constexpr size_t kLeastMetAgainPercent = 75;
+// A few strays can be met by luck while most members do not recur yet. But one of so many hits does.
+constexpr size_t kTellingLastHits = 8;
 
 }  // namespace
 
@@ -61,7 +64,9 @@ std::vector<size_t> Census::unfinished(std::vector<size_t> followed) const {
   const bool lacks_strays = 100 * count_strays_met_again() < kLeastMetAgainPercent * strays_.size();
   std::erase_if(followed, [&](size_t i) {
     const Findings& found = findings_[i];
-    return !found.may_hide_matches() || !(lacks_strays || is_in_crowd(found, found.hits.back()));
+    const auto last_hits = found.hits | std::views::reverse | std::views::take(strays_.empty() ? 1 : kTellingLastHits);
+    const auto belongs = [&](const storage::Hit& hit) { return is_in_crowd(found, hit); };
+    return !found.may_hide_matches() || !(lacks_strays || std::ranges::any_of(last_hits, belongs));
   });
   return followed;
 }

@@ -44,9 +44,9 @@ std::vector<dht::Key> first_suspects(std::span<const Findings> findings, const I
     // The very nearest may be textures, and in a dense collection the farther ones are full of strangers.
     const auto sounded = swamped.begin() + (kLeastSwamped - 1);
     std::ranges::nth_element(swamped, sounded, {}, end_of);
-    const auto& hits = (*sounded)->hits;
-    if (const auto hit = std::ranges::find_if(hits, is_unread, &storage::Hit::image); hit != hits.end()) {
-      images.push_back(hit->image);
+    // Always the same hit, so that a search sounds only once.
+    if (const dht::Key image = (*sounded)->hits.back().image; is_unread(image)) {
+      images.push_back(image);
     }
   }
   for (const auto [image, lookups] : suspects_in(findings)) {

@@ -99,5 +99,11 @@ INSTANTIATE_TEST_SUITE_P(Of, ASwarm,
                                          Swarm{"AMillionOfASmallPart", 1'000'000, 200, 10}),
                          [](const auto& test) { return test.param.name; });
 
+// At these sizes the strays are met again while few of the last hits recur.
+INSTANTIATE_TEST_SUITE_P(OfAnAwkwardSize, ASwarm,
+                         testing::Values(Swarm{"4100", 4100, 300, 88}, Swarm{"4350", 4350, 300, 88},
+                                         Swarm{"11400", 11'400, 300, 88}, Swarm{"11950", 11'950, 300, 88}),
+                         [](const auto& test) { return test.param.name; });
+
 }  // namespace
 }  // namespace mosaic::search
