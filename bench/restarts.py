@@ -87,6 +87,9 @@ def restart(network: Network, step: str, options: argparse.Namespace) -> None:
 
     began = time.monotonic()
     network.cluster("up")
+    if step == "empty":
+        # It is ready at once, and the others take a moment to miss its copies.
+        wait_for(lambda: not serves_again(network), "the loss to show")
     wait_for(lambda: serves_again(network), "four copies of every range", TIMEOUT_S)
     seconds = time.monotonic() - began
     started = [peer for peer in network.peers if peer not in others]

@@ -66,6 +66,24 @@ TEST(StoreDigests, OpeningAndSummingReadNoRowAndTheFirstReadFindsTheDamage) {
   EXPECT_EQ(whole_digest(*rig.store).lasting.bytes, 0);
 }
 
+TEST(StoreDigests, ADamagedSumIsReportedAndCostsNoRow) {
+  StoreRig rig;
+  fill(rig);
+  rig.crash();
+  edit_segments(rig, [](const SegmentBytes& segment) {
+    const SumsTrailer sums = *segment.trailers.sums;
+    if (sums.postings.depth > 0) {
+      const size_t tables = (sums.postings.table_size() + sums.tombstones.table_size()) * sizeof(BucketEnd);
+      segment.all.last(tables + segment.trailers.sealed_bytes()).front() ^= 1;
+    }
+  });
+  rig.open();
+  ASSERT_EQ(rig.store->totals().damage_found, 0);
+  expect_digests_match(*rig.store, rig.model, kEverything, 2000);
+  EXPECT_FALSE(rig.losses.empty());
+  EXPECT_TRUE(rig.contents() == rig.model);
+}
+
 TEST(StoreDigests, ForgottenTombstonesChangeOnlyTheSumOfDeletions) {
   StoreRig rig;
   const std::vector<Posting> postings = rig.save_images(kWord, 1000, kPostingsEach);

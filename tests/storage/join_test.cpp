@@ -47,6 +47,43 @@ TEST(ValueJoins, NoDropOrWriteBesideAJoinIsUndoneByAPowerCut) {
   }
 }
 
+// With so many names, a join takes several turns to list its entries.
+TEST(ValueJoins, ADropAtAnyStepOfAJoinLasts) {
+  StoreRig rig(1, {.min_free_bytes = 0, .log_file_bytes = uint64_t{256} * 1024});
+  dht::Batch batch;
+  for (uint64_t number = 0; number < 9000; ++number) {
+    batch.add(batch_of(kLastKey, "z" + std::to_string(number), 1, ""));
+  }
+  rig.save(std::exchange(batch, {}));
+  rig.settle();
+  for (uint64_t number = 0; number < 40; ++number) {
+    rig.save(record(number));
+  }
+  rig.settle();
+  for (uint64_t number = 0; number < 20; ++number) {
+    rig.save(record(number, 2));
+  }
+  rig.crash();
+  const simulated::MemoryDisk::Snapshot wasteful = rig.host.disk().snapshot();
+  // Too little to have the joined file written again.
+  const dht::Range dropped = dht::Range::around((*record(30).begin()).key, dht::Range::kMaxDepth);
+  std::erase_if(rig.model, [&](const auto& entry) { return dropped.contains(entry.first.first); });
+  bool is_before_the_end = true;
+  for (int steps = 0; is_before_the_end; ++steps) {
+    rig.host.disk().restore(wasteful);
+    rig.open();
+    is_before_the_end = rig.world.run_until([left = steps]() mutable { return left-- <= 0; }, 1s);
+    rig.store->drop(dropped);
+    rig.world.run_for(1s);
+    ASSERT_TRUE(rig.sync());
+    // The log's drop must be gone, since replaying it would hide a mistake.
+    rig.world.run(rig.store->close(1));
+    rig.restart();
+    ASSERT_TRUE(rig.contents() == rig.model) << steps;
+    rig.crash();
+  }
+}
+
 TEST(ValueJoins, NamesOfAnyLengthComeBackWhateverTheyShare) {
   StoreRig rig;
   for (int entry = 0; entry < 3000; ++entry) {
