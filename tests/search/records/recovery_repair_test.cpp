@@ -501,14 +501,20 @@ TEST_P(AfterRecovery, ARecordGetsBackTheTextsThatTheCatalogueKept) {
 
 TEST_P(AfterRecovery, ACatalogueThatWasSetBackLearnsOfRemovalsAgain) {
   doomed = range_apart_from_postings();
-  const std::vector<uint32_t> numbers = publish(false, true);
+  const std::vector<uint32_t> numbers = publish(false, true, 16);
+  // Replacing the holder that is away can give a record the very holders that are doomed. No removal outlives that.
+  std::set<std::string> without_record;
   set_back([&] {
     for (const uint32_t number : numbers) {
       EXPECT_TRUE(network.remove(kOurs, id_of(made_up_image(number))));
+      if (!survives(id_of(made_up_image(number)).key)) {
+        without_record.insert(name_of(number));
+      }
     }
   });
+  ASSERT_GE(numbers.size() - without_record.size(), 8);
   world.run_for(kRepairTime);
-  EXPECT_TRUE(listed().empty());
+  EXPECT_EQ(listed(), without_record);
 }
 
 TEST_P(AfterRecovery, AnImageWhoseEntryWasLostCanBeRemovedByNameAtOnce) {
