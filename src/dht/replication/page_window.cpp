@@ -20,7 +20,7 @@ constexpr Duration kGuessedRoundTrip = 150ms;
 constexpr Duration kLeastQueue = 1ms;
 constexpr int kQueuesInARoundTrip = 20;
 // In each round trip, as a share of the window. The queue overshoots by about as much of a round trip.
-constexpr double kOpening = 0.27;
+constexpr double kOpening = 0.25;
 constexpr double kSharpestClosing = 0.5;
 // A queue that has been gone for this many round trips was only a stall.
 constexpr double kClearWindowsToReopen = 2;
@@ -57,8 +57,10 @@ void PageWindow::measure(size_t asked_bytes, Duration took, Duration own_queue) 
   const double cleared = (2 * headroom > allowed ? 1 : -1) * static_cast<double>(asked_bytes) / bytes_;
   clear_windows_ = headroom < 0s ? 0 : std::max(clear_windows_ + cleared, 0.0);
   has_met_a_queue_ = headroom < 0s || (has_met_a_queue_ && clear_windows_ < kClearWindowsToReopen);
-  // Half of what would use up the headroom, since the effect shows only a round trip later.
-  const double step = has_met_a_queue_ ? Seconds(headroom) / Seconds(2 * (quickest_ + kLeastQueue)) : kOpening;
+  // Part of what would use up the headroom, since the effect shows only a round trip later. Less on the way up: a short
+  // queue that overflows runs empty while the lost pages are sent again, and that is no room to grow into.
+  const int parts = headroom < 0s ? 2 : 4;
+  const double step = has_met_a_queue_ ? Seconds(headroom) / Seconds(parts * (quickest_ + kLeastQueue)) : kOpening;
   const bool may_open = excess <= allowed && 2 * static_cast<double>(under_way_) >= bytes_;
   bytes_ += static_cast<double>(asked_bytes) * std::clamp(step, -kSharpestClosing, may_open ? kOpening : 0);
   bytes_ = std::clamp(bytes_, kNarrowest, kWidest);
