@@ -212,8 +212,11 @@ class Difference::Pull {
     const std::optional<size_t> place = config_.place_of(source->contact.incarnation);
     request.set_history_since(place && config_.members[*place].role == Role::serving ? 0 : config_.history_since);
     const Time asked_at = context_.now();
+    // The source holds its answer back until the pages before it fit within its repair rate, which is likely ours.
+    const Duration timeout = kPageTimeout + (Duration(1s) * window_of(*source).under_way() * kCostOfMoving /
+                                             context_.options.repair_bytes_per_second);
     auto reply =
-        co_await context_.rpc.ask<wire::DifferenceReply>(source->contact, method::kDifference, request, kPageTimeout);
+        co_await context_.rpc.ask<wire::DifferenceReply>(source->contact, method::kDifference, request, timeout);
     if (reply) {
       if (window != nullptr) {
         window->measure(request.page_bytes(), context_.now() - asked_at, context_.rpc.queue_delay());

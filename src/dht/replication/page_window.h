@@ -13,6 +13,7 @@ class PageWindow {
  public:
   // When the next page may be asked for. Time::max() until another has ended.
   Time free_at() const;
+  size_t under_way() const { return under_way_; }
   bool is_idle_since(Time then) const { return under_way_ == 0 && next_at_ < then; }
 
   // Returns how many bytes to ask for.
