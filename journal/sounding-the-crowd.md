@@ -102,5 +102,5 @@ A removal is acknowledged before its postings go. Each removed probe earned two 
 | samples stay on until eight removed images have passed them | 5 to 8, 4 to 7 | 357, 552 |
 | removed images speak only for the lookups that they are in | **3.4 to 3.8, 3.4 to 3.7** | 327, 345 |
 
-The rest of the wait is the removals' own work, which filled both cores. The holder can test the sample because a body is deleted after its postings. It sends no part of a removed image.
+The rest of the wait is the removals' own work, which filled both cores. With the new door one run gave 3.3 records and a p99 of 127 ms, against 29 when calm. The holder can test the sample because a body is deleted after its postings. It sends no part of a removed image.
 We did not tell the words' holders of removals ahead of the clean-up: that costs nearly the datagrams of the clean-up itself.
