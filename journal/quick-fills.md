@@ -65,3 +65,16 @@ One delay at a window of 200 kB had ended the quick opening. That needed four wi
 Delayed pages now count against the clear ones instead of starting the count again, the bar is half of the allowed queue, and two windows are enough.
 
 On the shared disk the fill then took 38.1 MB/s, and 21.1 and 10.2 while 240 other peers started and ran on the same four cores. So the target is still not sure on a busy machine. In the simulator the thin lines kept 4.3, 4.2, 3.1 and 5.0 MB/s, with a p99 of at most 1.37 times calm.
+
+## Margin on a short queue
+
+Twelve more bytes in each datagram took the line that drops at 25 ms from 4.05 to 3.98 MB/s. The window swung there: the queue overflowed, ran empty while the lost pages were sent again, and that looked like room.
+
+| change | short queue, MB/s | what it cost |
+| --- | --- | --- |
+| close twice as hard | 4.2 | 3.9 on the line with a long queue |
+| aim at a thirtieth of the round trip | 4.2 | 6 MB/s after a pause, from 24 |
+| pace by the round trip that it aims at | 3.9 | a p99 of 1.58 |
+| **open half as fast once it has met a queue** | 4.20 | nothing that the tests show |
+
+A page's timeout now also allows for the source's repair rate. At 200 kB/s a source held pages back for over 4 s, and was dropped.
