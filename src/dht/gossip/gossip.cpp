@@ -126,9 +126,6 @@ class Gossip::Engine {
     if (link.told_in_full) {
       return links_->is_large() ? kGapInBulk + rest_in_bulk(rpc_) : usual;
     }
-    if (links_->shares_machine() && link.feed.has_filling_news(facts_)) {
-      return std::min(usual, kQuickestGapOfAGateway);
-    }
     // A stale route costs only a redirect. But readers wait for a peer that is gone.
     const auto peers = static_cast<size_t>(TopicId::peers);
     const bool is_of_peers = link.feed.told(peers) < facts_[peers].log.end();
@@ -137,7 +134,9 @@ class Gossip::Engine {
     const Duration longest =
         link.is_mate ? kGapBetweenMates : std::clamp(kGatewaysGapOverMates / mates, least, kLongestGapOfAGateway);
     const Duration gap = is_of_peers ? std::min(link.is_mate ? 2 * usual : usual, longest) : longest;
-    return links_->shares_machine() ? gap : usual;
+    // The last message of a new table is seldom full.
+    const Duration when_filling = std::min(usual, std::max(usual / 2, kQuickestGapOfAGateway));
+    return !links_->shares_machine() ? usual : link.feed.has_filling_news(facts_) ? std::min(gap, when_filling) : gap;
   }
 
   Time call_due(Link& link) {
