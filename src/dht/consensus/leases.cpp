@@ -336,6 +336,10 @@ void Leases::hear(transport::Contact from, const wire::Strikes& strikes, const w
       suspect(late == context_.self.incarnation ? from.incarnation : late);
     }
   }
+  // A queue may take seconds to grow, and should be timed by all when it is long enough for a strike.
+  if (strikes.busy() && context_.has_teams()) {
+    suspect(from.incarnation);
+  }
   neighbours_.hear(from.incarnation, strikes, now);
   loads_.heard(from.address, load);
 }

@@ -16,6 +16,8 @@ constexpr int kStallFadesBy = 32;
 // The excuse must outrun the silence of a member whose queue began to grow before this peer felt anything.
 constexpr Duration kExcuseForEachCongestedBeat = kLease;
 constexpr int kExcuseForStall = 10;
+// So many among a peer's neighbours are no sign of an overload.
+constexpr size_t kBadLinesByChance = 2;
 
 }  // namespace
 
@@ -43,12 +45,9 @@ Spell Neighbours::spell_between(const Member& one, const Member& other) const {
 }
 
 void Neighbours::tick(Time now, bool is_congested, double scale) {
-  const auto is_behind_queue = [&](const Neighbour& known) { return known.recent_round_trip(now) > kMissedBeat; };
-  const auto says_so = [&](const Neighbour& known) { return known.said.busy() && known.said_at > now - kStrikeLife; };
-  const auto are_two = [this](auto test) { return std::ranges::count_if(all_ | std::views::values, test) > 1; };
-  const Duration growth = is_congested || are_two(is_behind_queue) ? kExcuseForEachCongestedBeat : -kHeartbeatInterval;
   // Hearsay lingers, so it does not add up.
-  overload_ = std::clamp(overload_ + growth, are_two(says_so) ? kExcuseForEachCongestedBeat : 0us, kGraceInOutage);
+  overload_ = std::clamp(overload_ + (is_congested ? kExcuseForEachCongestedBeat : -kHeartbeatInterval),
+                         do_most_have_queues(now) ? kExcuseForEachCongestedBeat : 0us, kGraceInOutage);
   scale_ = scale;
   awake_since_ = has_stalled(now) ? now : awake_since_;
   last_beat_ = now;
@@ -62,6 +61,18 @@ void Neighbours::tick(Time now, bool is_congested, double scale) {
     std::erase_if(known.batches, is_forgiven);
     known.stall = known.stall > kStrikeAfter ? known.stall - (known.stall / kStallFadesBy) : 0s;
   }
+}
+
+bool Neighbours::do_most_have_queues(Time now) const {
+  size_t heard = 0;
+  size_t queued = 0;
+  for (const Neighbour& known : all_ | std::views::values) {
+    if (known.said_at > now - kStrikeLife) {
+      ++heard;
+      queued += known.said.busy() || known.recent_round_trip(now) > kMissedBeat ? 1 : 0;
+    }
+  }
+  return queued > kBadLinesByChance && 2 * queued > heard;
 }
 
 Duration Neighbours::excuse(Duration stall) const {
@@ -79,6 +90,7 @@ void Neighbours::hear(Incarnation speaker, const wire::Strikes& strikes, Time no
   Neighbour& known = edit(speaker, now);
   const wire::Strikes before = std::exchange(known.said, strikes);
   known.said_at = now;
+  known.busy_since = strikes.busy() ? std::min(known.busy_since, now) : Time::max();
   for (const wire::Strikes::Count& count : strikes.counts()) {
     if (const Incarnation late{count.incarnation()}; count.line() > 0 || count.batches() > 0) {
       Spell& spell = spells_[std::minmax(speaker, late)];

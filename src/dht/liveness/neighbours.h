@@ -45,6 +45,8 @@ struct Neighbour {
   // Its own strikes against others.
   wire::Strikes said;
   Time said_at = Time::min();
+  // Since when it has been saying that it is congested.
+  Time busy_since = Time::max();
 
   // Probes and trials.
   Time next_probe{};
@@ -124,6 +126,7 @@ class Neighbours {
   bool is_busy(Time now) const { return now < busy_until_; }
   // A wait that suits a quick network, with room for what even the quickest neighbour now takes.
   Duration stretch(Duration usual) const { return usual + (2 * round_trip_); }
+  bool is_large() const { return scale_ >= 1; }
   // Next to nothing in a small network.
   Duration scaled(Duration wait) const { return std::chrono::duration_cast<Duration>(scale_ * wait); }
   // A queue is no death. This is how much silence a recent overload explains, or a neighbour's recent `stall`.
@@ -132,6 +135,8 @@ class Neighbours {
   bool has_queues() const { return excuse() > kStrikeAfter; }
 
  private:
+  // Of the neighbours that were lately heard, with this peer among them.
+  bool do_most_have_queues(Time now) const;
   bool has_stalled(Time now) const { return now - last_beat_ > 2 * kHeartbeatInterval; }
 
   std::function<void()> on_news_ = [] {};

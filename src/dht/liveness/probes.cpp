@@ -30,7 +30,7 @@ Task<std::optional<transport::Reply>> Probes::timed_call(transport::Contact to, 
   const Time asked_at = context_.now();
   const auto strike = [&] { neighbours_.strike(to.incarnation, &Neighbour::line, context_.now()); };
   Timer overdue(context_.clock());
-  overdue.set(asked_at + neighbours_.stretch(kStrikeAfter) + neighbours_.excuse(), strike);
+  overdue.set(asked_at + neighbours_.stretch(kStrikeAfter), strike);
   std::optional<transport::Reply> reply =
       co_await context_.rpc.call(to, method, std::move(body), {.timeout = kStrikeLife, .resend = false});
   const Time now = context_.now();
@@ -195,7 +195,7 @@ void Race::finish(const PeerInfo& holder, size_t bytes, bool synced) {
     pacer_ = holder;
   }
   if (!overdue_.pending()) {
-    const Duration wait = kStrikeAfter + (context_.now() - began_) + context_.neighbours.excuse();
+    const Duration wait = kStrikeAfter + (context_.now() - began_);
     late_from_ = context_.now() + wait;
     strike_the_rest_after(wait, true);
   }

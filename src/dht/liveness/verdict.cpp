@@ -113,6 +113,11 @@ class Panel {
     return least.value_or(0) * 1ms;
   }
 
+  // A congested holder refuses work, which can keep its queue at the edge of a strike. So among teams its word is one.
+  bool admits_queue(const Member& holder) const {
+    return neighbours_.is_large() && neighbours_[holder].busy_since < now_ - kHeartbeatInterval;
+  }
+
   bool is_line_proven(const Member& voter) const {
     const Neighbour& other = neighbours_[voter];
     return other.line.empty() && now_ < other.probe_passed_at + kLineProbeInterval + kOpinionLife;
@@ -137,7 +142,7 @@ class Panel {
     // late.
     const auto blames_line = [&](const Judge& judge) {
       const size_t bar = kStrikesOnLine + (kTimesTheBest * *best_pair);
-      const size_t strikes = judge.against(holder).line();
+      const size_t strikes = judge.against(holder).line() + (admits_queue(holder) && !judge.said.busy() ? 1 : 0);
       return strikes >= bar || (jury == Jury::all && strikes + retort(holder, judge).line() >= bar * 3 / 2);
     };
     // Only a first holder sees batches, so its word stands alone unless the fault may be its own.
@@ -251,16 +256,21 @@ class Panel {
   Duration common_stall_{};
 };
 
-// A beat shows whether its queue is deep or others have one too. An overload is felt some seconds later.
-Duration reprieve_of(const Member& late, const Config& config, const Evidence& evidence) {
+// An overload begins as a queue at the slowest machines, and is felt elsewhere some seconds later. A missed beat's time
+// shows whether the queue gets deep, or others have one too.
+bool may_begin_overload(const Member& late, const Config& config, const Evidence& evidence) {
   const Neighbours& neighbours = evidence.neighbours;
+  const Neighbour& known = neighbours[late];
+  const Time began = std::min(known.busy_since, known.line.empty() ? Time::max() : known.line.front());
   const auto has_queue_too = [&](const Member& other) {
     return other.peer.machine != late.peer.machine &&
            neighbours[other].recent_round_trip(evidence.now) > neighbours.stretch(kStrikeAfter);
   };
-  const bool may_be_overload = neighbours.lateness(late.peer.incarnation, evidence.now) > kMissedBeat ||
-                               std::ranges::any_of(config.members, has_queue_too);
-  return neighbours.scaled(may_be_overload ? kStrikeLife : kHeartbeatInterval);
+  // A holder that says it is congested gets through, so its calls without a reply were lost.
+  const Duration lateness = known.said.busy() ? known.recent_round_trip(evidence.now)
+                                              : neighbours.lateness(late.peer.incarnation, evidence.now);
+  return (began <= evidence.now && evidence.now < began + kMissedBeat) || lateness > kMissedBeat ||
+         std::ranges::any_of(config.members, has_queue_too);
 }
 
 }  // namespace
@@ -297,8 +307,8 @@ RangeVerdict judge(const Config& config, std::span<const Time> known_since, cons
         .on_time = known.on_time_for(now),
         .kept_up_at = known.kept_up_at,
     });
-    if (is_late) {
-      verdict.reprieve = std::max(verdict.reprieve, reprieve_of(member, config, evidence));
+    if (is_late && may_begin_overload(member, config, evidence)) {
+      verdict.reprieve = neighbours.scaled(kStrikeLife);
     }
     if (member.holds()) {
       verdict.holders_unheard = std::min(verdict.holders_unheard, verdict.members.back().unheard);

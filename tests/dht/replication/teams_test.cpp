@@ -402,6 +402,23 @@ TEST(Teams, UnderCongestionASilentPeerGetsLongerButIsReplacedInTheEnd) { expect_
 
 TEST(Teams, OnPathsOf800MsASilentPeerGetsLongerButIsReplacedInTheEnd) { expect_doubt_and_then_repair(400ms, 6s); }
 
+TEST(Teams, TwoWitnessesOnBloatedLinesExcuseNoDeath) {
+  TestNetwork network(kPeers, kMachines);
+  network.world.run_for(20s);
+  const std::vector<TestPeer*> holders = network.holders(Key{});
+  const std::vector<PeerInfo> witnesses = held_by(*holders.front()).front().witnesses;
+  const std::set<Address> slow = {witnesses.at(0).address, witnesses.at(1).address};
+  network.world.fabric().set_links([slow](Address from, Address to) {
+    return slow.contains(from) || slow.contains(to) ? simulated::Link{.delay = 850ms} : simulated::Link{};
+  });
+  for (int second = 0; second < 30; ++second) {
+    ASSERT_TRUE(network.put(*holders.front(), Key{}, "before"));
+    network.world.run_for(1s);
+  }
+  holders.back()->kill();
+  EXPECT_TRUE(network.put(*holders.front(), Key{}, "after", 5s));
+}
+
 TEST(Teams, APeerThatLostItsRangesUnderCongestionTakesSearchesAfterwards) {
   TestNetwork network(kPeers, kMachines);
   network.world.run_for(20s);
