@@ -8,4 +8,4 @@
 
 **Cost.** None known.
 
-**Tests.** `test_a_namesake_in_another_folder_keeps_no_deleted_picture`, `test_another_view_of_an_object_keeps_no_deleted_picture`, and one for the removed picture. Since 0.6.0 that one's listing [stays and is named](refused-placeholder-deletes-the-real-listings.md), as it may be a placeholder.
+**Tests.** `test_a_namesake_in_another_folder_keeps_no_deleted_picture`, `test_another_view_of_an_object_keeps_no_deleted_picture`, `test_a_removed_picture_that_takes_its_name_keeps_no_deleted_one`.

@@ -10,4 +10,4 @@
 
 **Test.** `test_a_placeholder_that_is_kept_out_ends_no_listing_of_a_url` and `test_a_placeholder_that_is_kept_out_ends_no_listings_of_several_files`, which failed before.
 
-**After 0.6.0.** Every skipped file now spares its listing, and the sync names that with the command that removes it. So nothing stays in silence.
+**After 0.6.0.** The sync names such a listing, with the command that removes it. We also tried sparing that of every skipped file, and took it back: a picture that was deleted by renumbering stayed public, with the exit code 0.

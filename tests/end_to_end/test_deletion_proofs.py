@@ -135,16 +135,15 @@ def test_a_placeholder_ends_no_listing_of_a_url_that_is_signed_anew(peer, client
     assert before - sync(2, ALL[:3]) == {deleted}
 
 
-@pytest.mark.parametrize("count", [1, 2])
-def test_a_placeholder_that_is_kept_out_ends_no_listing_of_a_file(peer, client, scan, folder, count):
+def test_a_placeholder_that_is_kept_out_ends_no_listings_of_several_files(peer, client, scan, folder):
     peer.run("remove", "--keep-out", scan("placeholder.tif", 9))
-    for name in ALL[:count]:
+    for name in ALL[:2]:
         scan(f"f/{name}", 9)
     gone = peer.ask("publish", "f", "--replace", "--delete")["gone"]
     assert names(client) == ALL
     for listing in gone:
         follow(peer, listing)
-    assert names(client) == ALL[count:]
+    assert names(client) == ALL[2:]
 
 
 @pytest.mark.parametrize("name", [".cover.tif", "#recycle/5.tif"])

@@ -8,7 +8,6 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from advice import follow
 from proxy import before_first_write, proxying
 from system.marks import open_bug
 from test_mirroring import ALL, edit, folder, names, titles, write_manifest, write_names  # noqa: F401
@@ -36,13 +35,10 @@ def test_another_view_of_an_object_keeps_no_deleted_picture(peer, client, scan):
     assert names(client) == ["A", "B"]
 
 
-def test_a_picture_that_a_removed_one_has_overwritten_is_named_with_its_removal(peer, client, folder):
-    """The removed one may be a placeholder."""
+def test_a_removed_picture_that_takes_its_name_keeps_no_deleted_one(peer, client, folder):
     peer.run("remove", "f/2.tif")
     (folder / "2.tif").rename("f/1.tif")
-    (kept,) = peer.ask("publish", "f", "--replace", "--delete")["gone"]
-    assert names(client) == ["1.tif", *ALL[2:]]
-    follow(peer, kept)
+    peer.run("publish", "f", "--replace", "--delete")
     assert names(client) == ALL[2:]
 
 

@@ -116,6 +116,9 @@ class Orphans {
       if (file.is_remote) {
         urls_named_[without_hidden_query(file.name)].push_back(&file);
       }
+      if (file.pages.size() == 1 && any(holdings_.named(tag_of(file.name)), &Entry::is_live)) {
+        ++listed_names_showing_[file.pages.front().id];
+      }
     }
   }
 
@@ -186,7 +189,9 @@ class Orphans {
   // What it shows instead may be a placeholder that the user has kept out, and that therefore raises no doubt.
   bool awaits_file(const Entry& entry) {
     return awaits_url(entry) || std::ranges::any_of(files_named_[entry.live->name], [&](size_t position) {
-             return is_from(entry, selection_.files[position]);
+             const File& file = selection_.files[position];
+             return is_from(entry, file) &&
+                    (file.is_remote || (file.pages.size() == 1 && listed_names_showing_[file.pages.front().id] > 1));
            });
   }
 
@@ -502,6 +507,7 @@ class Orphans {
   const std::set<ImageId> disputed_ = disputed_images(selection_, plan_);
   std::map<std::string, std::vector<size_t>> files_named_;
   std::map<std::string_view, std::vector<const File*>> urls_named_;
+  std::map<ImageId, size_t> listed_names_showing_;
   std::vector<Orphan> orphans_;
   std::map<Key, std::vector<Claim>> receipts_;
   std::filesystem::path blind_spot_;
