@@ -230,6 +230,7 @@ About 450 lines are new.
 | 3 epochs | 25,456,316 |
 | 4 epochs, no restart | 23,962,104 |
 | 4 peers, 3 copies, 2 epochs, 1 restart | 47,050,329 |
+| 5 peers, 3 copies, 2 epochs, no restart | 50,161,343 |
 
 It leaves out seven voters, splits, a voter's replacement by another peer (`dating.pml` has that), rival proposals, and all that only costs time: the patience, the account and hubs.
 

@@ -1,5 +1,7 @@
 # Juries: reads that are current whichever clocks stop
 
+**This is built, but not merged.** The code is [one patch](experiments/juries/juries.diff), and [its state](#the-state-of-the-patch) is below. The product still has keepers.
+
 ## The problem
 
 A holder answers under a lease, and a frozen machine's clock stands still, so it can believe in a lease that ended long ago.
@@ -86,7 +88,7 @@ For each jury the reply has a verdict, the epoch and the number of voters, and t
 
 A first holder counts a round as saved only once its known told time has reached the range's fence. That covers every kind of write. It asks when the first write waits, beside the forwards, and one request for a slot serves all its ranges.
 
-Tellings are shared by **slots** of 250 ms of shared time. The **teller** of slot `s` is the first holder of jury `s mod 192` by the asker's directory, or the next holder if the asker knows that one to be silent.
+Tellings are shared by **slots** of 250 ms of shared time. The **teller** of slot `s` is the first holder of jury `73 s mod 192` by the asker's directory, or the next holder if the asker knows that one to be silent.
 
 1. A peer that needs time `t` told asks the teller of the slot that contains `t`, or of the present slot if that is later. It may ask before `t` has come.
 2. The teller replies at once if it knows `t` to be told. Otherwise it waits until its **settled time** has reached the slot's end, tells that end, and replies to all who asked. It begins at most one telling in a slot's length, and refuses a slot that is over a lease and a second ahead.
@@ -124,7 +126,7 @@ Any peer may tell any time, and it does no harm if two believe that they have on
 ### `recover` (`hearing.pml`)
 
 - Each `MusterReply` states the later of the peer's horizon and its shared time. The latest of those is the `decided_at` and the `fence` of every rebuilt range.
-- Before it rebuilds anything, the recovery tells that time to **every** jury that is not stuck. It waits 3 s first, as a teller would. After 10 s it goes on without those that have not answered, which only widens what remains below.
+- Before it rebuilds anything, the recovery tells that time to **every** jury that is not stuck. It waits 3 s first, as a teller would. After 3 s more it goes on without those that have not answered, which only widens what remains below.
 
 | rule | without it |
 | --- | --- |
@@ -230,16 +232,60 @@ Among 6,000 overloaded peers it was worse than labelled keepers: its free fallba
 It had tried and rejected: a publish's own teams or random clocks as evidence (a tiny image touches few teams, and a handover none), sampled peers (they must agree on the population),
 one committee's tick, confirmations on heartbeats (they are older than the question), copysets, and telling all but three of 256 juries (one lost range stopped a small network's writes).
 
-| part of the prototype | |
-| --- | --- |
-| the time in `frame.h` and `channel.cpp`; deleting `timekeeping`, `keeper_time`, `clock_choice` and `clock_quorum` | Keep. |
-| `shared_clock.h` | Keep `now` and `hear`. Its memory of leaps now gives the settled time, since voters state ends. |
-| `proof_run.cpp`, `time_note` | Keep the stages and rechecks. Compare with the hearing's result, and pay for rechecks. `takes_leases_`, `are_worth_asking` and the pause go. |
-| `read_server.cpp` | Keep the footing. `kLeastLeaseLeft` and the holder's own confirmations for lookups go. |
-| `juries.cpp` | Keep the counting by epoch and the merging of summonses to one peer. `kJuryService`, `ask_holder` and `refresh_forever` go, since replies name the voters. Split it into juror, poll and teller. |
-| `dropped_by` in `replicas.cpp` | Replace by `Config::fence`. A time that the adopter reads off its own clock is lost with a restart. |
-| `tell_juries` in `replicator.cpp` | Keep, as one more holder that a round waits for. |
-| `frozen_juries_test.cpp`, the wider freezes | Keep. Add all voters and jurors restarting beside a frozen holder, and a clock that leaps. |
+Of its code, the counting by epoch, the merging of summonses to one peer, and the stages and rechecks of a proof were kept.
+Its holders computed their ends from a memory of the time's leaps, and each adopter of an epoch read the fence off its own clock, which a restart loses.
 
-Build in this order: the time and the horizon; ends, votes and the two fields; jurors and polls; tellers and the writes' wait; hearings for lookups; `recover`; records; extensions.
-[Writes that do not wait for a late holder](fences.md) build on the promised end for each holder, and on the call that waits until a time is told.
+## What building it changed
+
+In the patch, lookups rest on juries. **Records are still confirmed, and extensions are not built.**
+
+| the design said | the code does | why |
+| --- | --- | --- |
+| A voter keeps the promised end for each holder. | It keeps none. | It still waits out its promise by its own clock, which takes its shared time past the end. [Quick suspensions](fences.md) will need the field. |
+| A search whose proof fails is repeated. | Its doubtful lookups count as not covered. | Results rest on confirmed records, so an old lookup can only miss some. The repeat was a free fallback to confirmations. |
+| The account pays for a late hearing. | Only down to its last third. After a failure, from the small purse. | With no panel in reach, five searches emptied the account, and none could pay for its rechecks. |
+| The next slot has another teller. | An asker also skips a teller whose answer is overdue. | In a small network one peer leads many juries. Its death cost up to 4 s. |
+| A recovery takes the horizons of all peers. | One that calls only the neighbours also hears a panel, or else calls everybody. | The design had overlooked that a large network's recovery musters only some. |
+| A horizon never falls, and counts in full. | A clean stop takes it back to a lease ahead. It counts a lease less unless the epoch ends one, and tellings stay a lease below it. | Waves of restarts need restarted voters. With horizons that made the time leap, only 94.9% of one kind of request succeeded. The patch has the changed `dating.pml`, which holds in 1,032,788 states. |
+| A teller waits for a leap to spread. | Not below 96 peers. | It would put off the first writes after a power cut, and such a network can afford rechecks. |
+| A summons names the epoch that its sender knows. | It has a digest of the voters, and the juries of one range share a reply. | Each suspension would have had the voters listed again, 64 times in a reply. |
+
+A recheck or a further summons that succeeds while nothing queues is paid back. So a cut that hides every panel leaves a small network's searches complete, and an overload does not.
+A search that needs over 24 rechecks at once is `partial` in any case.
+
+## The state of the patch
+
+It deletes keepers, relays and their two models, and rewrites the manual. It adds 1,702 lines to `src` and removes 1,116, so **`dht` grows**.
+
+| real peers without labels, in three regions 150 ms apart; one run a figure | p50, ms | p99, ms | datagrams a search |
+| --- | --- | --- | --- |
+| 24 peers, ad6085a2 | 481 | 610 | 116 |
+| 24 peers, the patch | 329, 333 | 460, 460 | 160, 135 |
+| 12 peers, the patch | 326 | 465 | 97 |
+
+All searches were complete, and the patch confirmed no lookup in the two runs that counted that. Records are still confirmed and no region is learned, so this is far from the prototype's 158 ms.
+The datagrams rose. The patch's base has other changes since ad6085a2 too, and we did not tell those apart.
+
+| check | result |
+| --- | --- |
+| the simulator: 16 plain seeds, 12 `--wide`, and 28 `--wide freeze --uneven` with any number of machines frozen | No failure. Only 8 of the last ran on the final patch. |
+| 45 tests of the rules, of costs, and of a frozen holder beside frozen juries | Pass. |
+| `dht_tests` and `scenario_tests` | 568 of 921 had passed when we stopped. `KnownStops.OneOfTwoSlowLonePeersLeaves` expects an open bug that did not show. Another such bug is fixed: a crowd's search over long paths. |
+| 34 of the 38 outage and stress tests | **Three fail,** which pass without the patch. See below. A fourth led to the change of the horizon, and now passes. |
+| real peers with frozen clocks, tried by a model that did not write it, before that change | No wrong answer in 10 runs with power cuts, clean restarts, old disks and a leap. After a `recover` beside 10 frozen peers of 24, the thawed side gave old answers in 5 of 12 runs, and without the patch in 4 of 5. |
+
+| fails, and is not traced | misses |
+| --- | --- |
+| `TwelvePeers.ThreeTimesCapacity` | Service is back after 35 s, against 5. |
+| `Teams.OneMachineHasThreeQuartersOfTheLineItNeeds` | 97.25% of publishes within 5 s, against 99.9. The search p99 is 1.66 times calm, against 1.5. |
+| `Teams.ATwentiethLoseHalfTheirDatagrams` | The search p99 is 1.65 times calm. |
+
+Before it may be merged:
+
+1. Mend those three. Our guesses are a teller on a thin line, and a hearing whose three juries must all be on time.
+2. Run what has not run: the other unit tests, all tests of real processes, clang-tidy, the sanitizers, a long campaign of seeds, and the patch's 24 new mutations, which are only known to apply.
+3. Give tests to the clean stop's horizon and to a recovery that calls only the neighbours. Have someone else check the rewritten `proof_rules_test.cpp`.
+4. Measure a leap in a large network. An epoch that needs crashed voters causes one, and a jury whose epoch ends just then passes it on before the leases have followed.
+5. Then let records rest on hearings, learn regions, and build the extensions.
+
+[Writes that do not wait for a late holder](fences.md) build on the ends, and on the call that waits until a time is told.
