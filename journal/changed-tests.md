@@ -527,6 +527,7 @@ A tester, a model that wrote none of these changes, [read them](breaking-0.7.0.m
 
 - `Crashes.ComparingCopiesIsPacedUnlessTheRangeWaitsForIt` and the `Return` fixture needed a comparison of equal copies to be slow. Their stores now keep no sums, as those of format 1 do. Limits and workloads are unchanged. `LongList.IsReadAtTheRepairRate` shows the pacing with sums.
 - `test_a_flipped_bit_in_another_posting_at_each_holder_loses_nothing` relied on a restart to read the damage. It now also audits the four images, and requires that every holder found damage and that four copies are back.
+- `ACatalogueThatWasSetBackLearnsOfRemovalsAgain` (not yet read by anyone else) chose images whose records would survive before the absent holder was replaced. On 7 of 40 seeds a record then had exactly the lost holders. It now takes 16 images, requires at least 8 surviving records, and expects exactly the others to be listed. 40 of 40 pass.
 - The mutations `stretch-taken-for-equal` and `unanswered-page-skipped` name the new lines.
 
 ### The trial

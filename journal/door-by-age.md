@@ -74,7 +74,7 @@ On real peers, `bench/starved.py` at the full share, one run each on a busy comp
 
 ## What it costs
 
-- The frame grew from 36 to 48 bytes, and the datagram with it. That took a fill over a line with a short queue from over 4 MB/s to 3.96, so its window now opens by 0.27 a round trip in place of 0.25.
+- The frame grew from 36 to 48 bytes, and the datagram with it. That took a fill over a line with a short queue from over 4 MB/s to 3.96, until its window opened more gently after a queue.
 - Publishes keep their share, so fewer searches are served in a flood of both. Among 6 simulated peers it is 104 and 9 a second, where it was 118 and 0.1.
 - A flood of publishes alone leaves searches 45 to 62% among 360 peers.
 - The pace, the wary and swamped states and the surges are gone. The window for publishes, the turns of background work and the patience with hubs remain, so it is not yet one rule.

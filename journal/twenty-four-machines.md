@@ -6,3 +6,74 @@
 Does [the door](door-by-age.md) take those hosts' stalls for an overload, and refuse a load that could be carried? Do 6,000 peers now carry their share of the full load when it begins as a step, and does three times that leave a trace?
 
 A second borrowing asks what [juries](juries.md) would add: do the same peers carry that load with no region labels, where 0.6.0 completed under 3% of the searches?
+
+## Method
+
+24 virtual machines of eight cores ran 250 peers each, with an MTU of 1,500 and no added delay, by the [trial](../docs/load.md#a-trial-on-many-machines) `floor,found,preload,idle,sudden,overload,check,stop`.
+The whole share is 500 searches and 200 publishes a second. Each spell began as a step, lasted 20 s and counts from its first second. Each borrowing cost about 24 core-hours.
+The first ran 97ac25cc with three region labels. The second ran the first build of the juries on top of cb8b4e31, with none. [Both summaries](experiments/twenty_four_machines) are whole.
+
+A machine is **starved** in a spell if its host took over a third of its time. The hosts differed between the borrowings and from spell to spell, so the two cannot be compared closely.
+
+## The answer
+
+**Neither carried the share three times of three.** But nothing collapsed, nothing was lost or wrong, and both served twice the share during the flood.
+
+| | starved machines | searches complete | on the other machines | p50, ms | publishes saved | datagrams in a peer's second |
+| --- | --- | --- | --- | --- | --- | --- |
+| **labels:** half the share | 2 | 100% | 100% | 25 | 100% | 30 |
+| the share | 2 | 100% | 100% | 22 | 100% | 53 |
+| again | 8 | 89.5% | 98.2% | 53 | 30% | 72 |
+| again | 12 | 90.2% | 95.8% | 113 | 37% | 67 |
+| three times the share | 5 | 71%, or 94% of those let in | | 166 | 35% | 150 |
+| the share, from 5 s after that | 3 | 99.99% | 100% | 28 | 100% | 66 |
+| **juries, no labels:** half the share | 7 | 99.98% | 100% | 36 | 100% | 32 |
+| the share | 8 | 93.1% | 98.1% | 67 | 84% | 68 |
+| again | 9 | 96.9% | 99.1% | 63 | 98% | 61 |
+| again | 9 | 92.1% | 98.5% | 53 | 37% | 67 |
+| three times the share | 7 | 70%, or 96% of those let in | | 151 | 57% | 159 |
+| the share, from 5 s after that | 4 | 99.8% | 99.99% | 29 | 100% | 63 |
+| [0.6.0, no labels](where-the-time-goes.md): the share | | 2.8%, 0.2% | | 1,635 | 0% | 269 |
+
+The control plane stayed at about 8 datagrams in the flood, where it had reached 46 to 68 at full size.
+
+## Where the time goes
+
+With labels, at the share. Bare processes on the same machines, whose searches each waited for 32 others, had a p50 of 8.4 ms and a p99 of 42: that is the limit. Waiting for 110, they had 41 and 189.
+
+| ms until, median / p99 | 2 machines starved | 8 starved |
+| --- | --- | --- |
+| a search is planned | 1.0 / 4.9 | 1.1 / 65 |
+| its first lookups are sent | 2.1 / 14 | 2.3 / 99 |
+| half are answered | 5.4 / 59 | 8.9 / 1,393 |
+| 90% | 9.2 / 90 | 22 / 1,503 |
+| the last | 14 / 112 | 39 / 1,521 |
+| records are read and compared | 20 / 180 | 52 / 2,283 |
+| **times the limit** | **2.4 / 4.3** | 6.2 / 54 |
+| a publish's record is saved | 31 / 333 | 316 / 7,487 |
+| half of its shares | 744 / 1,121 | 4,852 / 10,909 |
+| 90% | 1,106 / 1,416 | 10,259 / 11,278 |
+| the last | 1,121 / 1,603 | 10,328 / 11,280 |
+
+| the median machine (the worst tenth) | 2 machines starved | 8 starved |
+| --- | --- | --- |
+| peers computing | 9% (11) | 14% (18) |
+| sending: peers in the kernel | 7% (10) | 11% (14) |
+| tunnels, generators and all else | 11% (12) | 11% (14) |
+| waiting for the disk | 1.3% (2.0) | 1.9% (2.5) |
+| waiting for the host | 7% (31) | 20% (48) |
+| idle, waiting for others | 64% (36) | 41% (20) |
+
+**The last were on slower machines.** The last lookup had first gone to the same three machines in 49 to 57% of the searches. Their hosts took 39 to 53% of their time, and the others' 8 to 19%. They still got two thirds or more of the others' lookups.
+
+## What stands in the way
+
+1. **Every publish waits for the slowest machine.** The median machine was 41% idle while 70% of the publishes failed. Late hubs were then gone round, which took direct writes from 2 to 7 datagrams. [The design for that](fences.md) is not built.
+2. **Askers keep choosing slow holders.** Hedges were 13 to 28% of the read messages.
+3. **Lookups take 30 datagrams of a peer's second, and writes 11,** for budgets of 20 and 8. [Asking fewer teams](fewer-teams.md) is only measured.
+4. **A starved machine's own searches** make most of the failures. Its door lets in many that then time out, and the slowest 1% of its `busy` answers take 2 s.
+5. With juries, hearings rose from 3 to 26 datagrams at three times the load. Lateness still makes work there.
+
+The door refused nothing in the spells that were carried, and 0.02% at half the share beside seven starved machines.
+
+The busiest peer served 336 to 612 lookups a second at the share, for a target of 250. The spells are too short to show whether splits end that, though it was about 140 after the flood.
