@@ -77,4 +77,4 @@ The second row was our mistake, as each write waits for its batch. The gain in t
 
 ## The size
 
-It did not shrink as hoped. About 380 lines of the sync and the manifest's reader went, and as many came for their replacements and the twins' turns. Five functions of guesses at signed URLs are one, and the doubts about placeholders are one for two. What remains in `list_file.cpp` is mostly about which texts a returning picture gets, and each clause of that has a story that needs it.
+It did not shrink as hoped: `sync/` went from 6,630 lines to 6,662. About 380 lines of the sync and the manifest's reader went, and as many came for their replacements and the twins' turns. Five functions of guesses at signed URLs are one, and the doubts about placeholders are one for two. What remains in `list_file.cpp` is mostly about which texts a returning picture gets, and each clause of that has a story that needs it.

@@ -21,10 +21,13 @@ A throwaway plug-in noted every change of the files, each command with the files
 | --- | --- | --- |
 | before | 702 | 265 |
 | the real tests that stay | 223 | 135 |
-| the stories, with 12 new ones | 252 | 0.8 |
+| the stories, with 13 new ones | 253 | 0.8 |
+| a quarter of them, on real peers | 59 | 28 |
+| all of them, on real peers | 253 | 106 |
 
 ## What a story does not check
 
-It hands the plan all holdings, while a real sync reads only those that it needs. Its removal of a picture is a stand-in for that of `remove.cpp`, and a rescan always looks alike. The tests that stay, and the random histories in `tests/end_to_end`, cover those.
+It hands the plan all holdings, while a real sync reads only those that it needs. Its removal of a picture is a stand-in for that of `remove.cpp`, and a rescan always looks alike. A second reader, a model, said so, and played all stories with the real commands. They ended as told.
+`tests/system/test_sync_stories.py` now does that for every fourth, half of them without a cache. Playing all would take back most of the time saved, so that is left to `MOSAIC_ALL_STORIES=1`. Set it after a change to the survey, the scout or the sender.
 
 The stories alone catch 14 of the 18 mutations in `tests/mutations/sync.toml`. The other four are left to the random histories and the real tests.
