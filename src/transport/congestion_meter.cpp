@@ -24,6 +24,9 @@ constexpr Duration kBearableSearch = 200ms;
 constexpr int kRoundTripsOfASearch = 2;
 constexpr Duration kLatenessTold = 3s;
 constexpr Duration kLatenessHeeded = 5s;
+// While searches are late, a short queue that overflows counts as the longer one that it would be.
+constexpr int kWeightOfAFullQueue = 10;
+constexpr Duration kLongestFullQueue = 100ms;
 // The congestion fades, or hedges would fill each lull.
 constexpr Duration kMostRemembered = 120ms;
 constexpr int kTimeForEachFade = 14;
@@ -130,7 +133,11 @@ void CongestionMeter::add_own_wait(Duration waited) {
     return;
   }
   const Duration elapsed = clock_.now() - std::exchange(judged_at_, clock_.now());
+  const double of_searches = lateness_.reached_by_most(std::max<size_t>(lateness_.size(), 2), judged_at_ - kLatenessHeeded);
   in_line_ = line_.standing();
+  if (of_searches > 1 && line_.loses_much()) {
+    in_line_ = std::max(in_line_, std::min(kWeightOfAFullQueue * in_line_, kLongestFullQueue));
+  }
   elsewhere_ =
       std::max(reached_elsewhere(&Report::queue), std::min(elsewhere_, kMostRemembered) - (elapsed / kTimeForEachFade));
   const double at_worst = strain_at_worst();
@@ -142,7 +149,7 @@ void CongestionMeter::add_own_wait(Duration waited) {
       {.here = (1.0 * (in_line_ + thread_.standing()) / Pressure::kBearableQueue) - 1,
        .at_worst = at_worst,
        .at_many = reached_elsewhere(&Report::strain),
-       .of_searches = lateness_.reached_by_most(std::max<size_t>(lateness_.size(), 2), judged_at_ - kLatenessHeeded),
+       .of_searches = of_searches,
        .suspects_queue = suspects_queue()});
 }
 

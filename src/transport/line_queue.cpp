@@ -14,11 +14,8 @@ constexpr Duration kLongestPause = 250ms;
 constexpr Duration kShortestFlow = 50ms;
 constexpr Duration kQueuesRemembered = 5s;
 constexpr Duration kBeatAndDelay = 1500ms;
-// A short queue that overflows would be longer if it could.
 constexpr double kLossOfAFullQueue = 0.15;
 constexpr double kDeliveriesRemembered = 32;
-constexpr int kWeightOfAFullQueue = 10;
-constexpr Duration kLongestFullQueue = 250ms;
 constexpr size_t kMaxPaths = 16;
 constexpr Duration kPathLife = 30s;
 // A path that has become longer is followed by this much a second.
@@ -46,6 +43,8 @@ Duration LineQueue::Delays::lately(Time now) const {
 void LineQueue::add_delivery(bool was_lost) {
   share_lost_ = std::lerp(share_lost_, was_lost ? 1.0 : 0.0, 1 / kDeliveriesRemembered);
 }
+
+bool LineQueue::loses_much() const { return share_lost_ > kLossOfAFullQueue; }
 
 void LineQueue::note_queues_elsewhere() { queues_until_ = clock_.now() + kQueuesRemembered; }
 
@@ -76,9 +75,7 @@ Duration LineQueue::reach() const {
 Duration LineQueue::standing() const {
   const Time now = clock_.now();
   const Duration usual = reach();
-  const Duration queue = std::max({ages_.standing(now) - usual, (round_trips_.standing(now) - usual) / 2, 0us});
-  return share_lost_ > kLossOfAFullQueue ? std::max(queue, std::min(kWeightOfAFullQueue * queue, kLongestFullQueue))
-                                         : queue;
+  return std::max({ages_.standing(now) - usual, (round_trips_.standing(now) - usual) / 2, 0us});
 }
 
 Duration LineQueue::suspected() const { return std::max(round_trips_.lately(clock_.now()) - reach(), 0us); }

@@ -24,6 +24,7 @@ class LineQueue {
   void note_queues_elsewhere();
 
   Duration standing() const;
+  bool loses_much() const;
   // How much longer the last round trips took, even if few. It may be a queue, a stall or a longer path.
   Duration suspected() const;
   // Without a queue, hardly any round trip takes longer: among this peer's neighbours, and in the whole network.
