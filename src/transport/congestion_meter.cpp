@@ -133,7 +133,8 @@ void CongestionMeter::add_own_wait(Duration waited) {
     return;
   }
   const Duration elapsed = clock_.now() - std::exchange(judged_at_, clock_.now());
-  const double of_searches = lateness_.reached_by_most(std::max<size_t>(lateness_.size(), 2), judged_at_ - kLatenessHeeded);
+  const double of_searches =
+      lateness_.reached_by_most(std::max<size_t>(lateness_.size(), 2), judged_at_ - kLatenessHeeded);
   in_line_ = line_.standing();
   if (of_searches > 1 && line_.loses_much()) {
     in_line_ = std::max(in_line_, std::min(kWeightOfAFullQueue * in_line_, kLongestFullQueue));
@@ -145,12 +146,11 @@ void CongestionMeter::add_own_wait(Duration waited) {
     line_.note_queues_elsewhere();
   }
   // A queue here alone bears twice as much, at any size.
-  pressure_.note(
-      {.here = (1.0 * (in_line_ + thread_.standing()) / Pressure::kBearableQueue) - 1,
-       .at_worst = at_worst,
-       .at_many = reached_elsewhere(&Report::strain),
-       .of_searches = of_searches,
-       .suspects_queue = suspects_queue()});
+  pressure_.note({.here = (1.0 * (in_line_ + thread_.standing()) / Pressure::kBearableQueue) - 1,
+                  .at_worst = at_worst,
+                  .at_many = reached_elsewhere(&Report::strain),
+                  .of_searches = of_searches,
+                  .suspects_queue = suspects_queue()});
 }
 
 CongestionMeter::Report CongestionMeter::report() const {

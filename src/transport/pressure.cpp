@@ -22,6 +22,9 @@ constexpr double kDivisorGrows = 4;
 constexpr double kRises = 0.7;
 constexpr double kEbbs = 0.2;
 constexpr double kSecondsToDoubtTheLimit = 3;
+// Among fewer peers than this a level that is too low is seen and undone sooner, so the ebb is quicker.
+constexpr double kPeersAtTheUsualEbb = 48;
+constexpr double kMostQuickening = 4;
 constexpr double kMostLevel = 7;
 constexpr double kHasLasted = 0.5;
 // Far fewer requests than filled the network show how many steps of room there are.
@@ -79,7 +82,9 @@ Pressure::Lasting Pressure::after(Lasting before, Strains strains, Duration leng
   } else if (level > 0) {
     const double room = std::log2((full_rate_ + 1) / (rate_ + 1));
     const double haste = std::clamp(room > kSomeRoom ? calm : calm - kSecondsToDoubtTheLimit, 0.5, 5.0);
-    level -= ((kEbbs * haste) + (kRoomTakenInASecond * std::clamp(room - kMuchRoom, 0.0, kMostRoom))) * seconds;
+    const double quickening = std::clamp(kPeersAtTheUsualEbb / static_cast<double>(peers_), 1.0, kMostQuickening);
+    level -=
+        ((kEbbs * haste * quickening) + (kRoomTakenInASecond * std::clamp(room - kMuchRoom, 0.0, kMostRoom))) * seconds;
   }
   const bool yields = strains.suspects_queue || strain > kNotableStrain || level > kHasLasted;
   const double on_background = before.on_background + ((yields ? kBackgroundRises : -kBackgroundFalls) * seconds);
@@ -142,6 +147,8 @@ bool Pressure::is_swamped() const { return strains().at_many > kSwampingStrain; 
 
 Duration Pressure::background_gap() const { return times(std::exp2(lasting().on_background) - 1, kFirstBackgroundGap); }
 
-Duration Pressure::stretched(Duration usual) const { return times(std::min(1 + under(strains().of_network()), kMostStretch), usual); }
+Duration Pressure::stretched(Duration usual) const {
+  return times(std::min(1 + under(strains().of_network()), kMostStretch), usual);
+}
 
 }  // namespace mosaic::transport

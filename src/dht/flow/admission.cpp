@@ -14,6 +14,7 @@ constexpr size_t kMaxSearches = 512;
 constexpr Duration kQueueForOneSearch = 500ms;
 // So few at all peers together cause no queue, whatever else does.
 constexpr size_t kFewInTheNetwork = 32;
+constexpr Duration kQueueBesideTheFew = 25ms;
 
 // The start of a flood looks like a stall, so for this long requests wait and see. A publish can afford longer, and a
 // bulk publisher is then slowed down and not sent errors.
@@ -55,8 +56,7 @@ double Admission::draw_lot(double client_share) {
 }
 
 bool Admission::is_one_of_few(size_t running) const {
-  return (running + 1) * rpc_.pressure().peer_count() <= kFewInTheNetwork &&
-         rpc_.congestion() < transport::Pressure::kBearableQueue;
+  return (running + 1) * rpc_.pressure().peer_count() <= kFewInTheNetwork && rpc_.congestion() < kQueueBesideTheFew;
 }
 
 bool Admission::fills_upload(size_t requests, uint64_t bytes_per_second_each) const {

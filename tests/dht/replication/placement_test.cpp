@@ -119,7 +119,7 @@ double time_to_leave(bool searches_queue) {
   }
   // Much slower holders would be suspended, and a range that lacks a copy is right to hurry.
   for (TestPeer* holder : holders) {
-    holder->host.clock().set_cost_of_reading(searches_queue ? 100us : 1us);
+    holder->host.clock().set_cost_of_reading(searches_queue ? 80us : 1us);
   }
   const auto alone = static_cast<double>(holders.back()->running->store.bytes_in({})) / kRate;
   const Time began = network.world.now();

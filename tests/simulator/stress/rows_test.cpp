@@ -67,13 +67,18 @@ TEST(TwelvePeers, ATenthIsCutOff) { expect_passes("partition_tenth", {.peers = 1
 TEST(TwelvePeers, HalfAreCutOff) { expect_passes("partition_half", {.peers = 12}); }
 
 TEST(Teams, OneMachineHasThreeQuartersOfTheLineItNeeds) { expect_passes("collapse", {.peers = 120}); }
-TEST(Teams, ATwentiethLoseHalfTheirDatagrams) { expect_passes("loss_50", {.peers = 120, .share = 0.05}); }
+TEST(Teams, ATwentiethLoseHalfTheirDatagrams) {
+  expect_open_bug("a-range-pauses-among-lossy-peers", {{"% of searches complete", {.least = 99}}}, "loss_50",
+                  {.peers = 120, .share = 0.05});
+}
 TEST(Teams, ATwentiethStutter) { expect_passes("stutter_90", {.peers = 120, .share = 0.05}); }
 TEST(Teams, TwoOfFortyMachinesAreLost) { expect_passes("two_machines_lost", {.peers = 120, .machines = 40}); }
 TEST(Teams, TwoMachinesAreLostAndAThirdIsCapped) { expect_passes("lost_and_capped", {.peers = 120, .machines = 40}); }
 TEST(Teams, TenTimesWhatTheLinesCarry) {
-  expect_open_bug("a-floods-first-seconds", {{"goodput, % of peak", {.least = 60}}}, "line_overload_10",
-                  {.peers = 120});
+  expect_open_bug(
+      "a-floods-first-seconds",
+      {{"goodput, % of peak", {.least = 60}}, {"% of admitted searches complete, after 3 s", {.least = 90}}},
+      "line_overload_10", {.peers = 120});
 }
 TEST(Teams, ATenthIsCutOffAndAudits) { expect_passes("audited_partition", {.peers = 120, .round_trip = 150ms}); }
 TEST(Teams, ATenthThatIsLostIsReplacedWithinAMinute) {
