@@ -495,8 +495,9 @@ A tester, a model that wrote none of these changes, [read them](breaking-0.7.0.m
 | --- | --- | --- |
 | `Teams.TenTimesWhatTheLinesCarry` | It passed at ad6085a2, and is now an [expected failure](bugs/a-floods-first-seconds.md) down to 60% of the peak over the whole flood. From the fourth second it must keep 80% | **A regression by that figure, and looser.** The old door's peak was 17 a second and it served 22. The new one's is about 50, and it serves about 39 |
 | the same | It may also complete only 90% of the admitted searches. It has 94.9%, for the new limit of 95 | as loose as at ad6085a2, or stricter |
-| `Teams.ATwentiethLoseHalfTheirDatagrams` | It passed at ad6085a2, and is now an [expected failure](bugs/a-range-pauses-among-lossy-peers.md) down to 99% | **A regression on one seed of six, and looser** |
+| `Teams.ATwentiethLoseHalfTheirDatagrams` | It passed at ad6085a2, and is now an [expected failure](bugs/a-range-pauses-among-lossy-peers.md) down to 99%, with a p99 of twelve times the calm one | **A regression on one seed of six, and looser** |
 | `Placement.ALeaversRangeIsCopiedGentlyWhileSearchesQueue` | Reading the clock costs 80 µs, not 100. The limit is the same | Set-up only. At 100 a holder is now suspended, and the range rightly hurries. Eleven other costs from 40 to 150 pass |
+| `PressureTest.APeerThatSeesNoQueue…` | The network has 120 peers, not one | Set-up only. With the quicker ebb of few peers the level reaches 2.7 of 4, for a limit of 3 |
 | every row of an overload | It must also keep 80% from the fourth second, and complete 95% of the admitted searches | stricter |
 | `pressure_test.cpp` | Rewritten around a queue that answers to the door. Searches must all pass 5 s after a flood, where it was 1 s | **Looser** there. The tests of the pace went with it, also that of a flood that comes back. The new one plays three floods in a row |
 | `Signal.*`, `LongerPath.ThatAlsoLosesMuch…` | They fed the meter's paths. `congestion_test.cpp` plays the faults on whole peers, and `short_buffers_3` the line that overflows | A path that has become longer may now shed for its first seconds: **looser** |

@@ -5,6 +5,7 @@ Most [open bugs](../docs/known-issues.md) have a test that is expected to fail, 
 | why | bugs |
 | --- | --- |
 | It needs the programs of 0.5.0, which the tests do not build | Racing writes beside it, a `recover` with it, its cut or damaged logs, its `restore` of blocks, a merged listing that is handed in to it, and `lost` listings beside its holders |
+| It needs data of level 1, which no peer writes any more | A merge that takes [all texts from one side](bugs/merge-takes-all-texts-from-one-side.md) |
 | It needs thousands of peers | The overload of a large network, and the partial searches among 12,000 peers |
 | It was seen once, and there is no recipe | Two replacements that left no thumbnail, stray postings after a fork or long suspensions, and the untraced stalls |
 | A test was tried, and did not show it | Four frozen machines in two regions (five simulated layouts). Moved postings of a forgotten word (one try). Both sides stuck after an unfinished `recover` (152 timings). A healthy peer of four that is suspended, and the disk of 0.5 s (three seeds each) |

@@ -136,6 +136,7 @@ TEST_F(PressureTest, TheStrainOutlastsALull) {
 }
 
 TEST_F(PressureTest, APeerThatSeesNoQueueTakesTheLevelOfMostOthers) {
+  pressure.set_peer_count(120);
   const auto hear = [this](uint32_t pressed) {
     for (int step = 0; step < 30; ++step) {
       for (uint32_t peer = 0; peer < 7; ++peer) {

@@ -41,7 +41,8 @@ struct Condition {
   bool operator==(const Condition&) const = default;
 };
 
-// Further fields of a peer's fact, to which later releases may add. Unknown ones are passed on, or digests would never agree.
+// Further fields of a peer's fact, to which later releases may add. Unknown ones are passed on, or digests would never
+// agree.
 struct FactTail : boost::intrusive_ref_counter<FactTail, boost::thread_unsafe_counter> {
   static constexpr size_t kMaxBytes = 512;
 

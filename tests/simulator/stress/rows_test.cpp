@@ -68,7 +68,8 @@ TEST(TwelvePeers, HalfAreCutOff) { expect_passes("partition_half", {.peers = 12}
 
 TEST(Teams, OneMachineHasThreeQuartersOfTheLineItNeeds) { expect_passes("collapse", {.peers = 120}); }
 TEST(Teams, ATwentiethLoseHalfTheirDatagrams) {
-  expect_open_bug("a-range-pauses-among-lossy-peers", {{"% of searches complete", {.least = 99}}}, "loss_50",
+  expect_open_bug("a-range-pauses-among-lossy-peers",
+                  {{"% of searches complete", {.least = 99}}, {"search p99 over calm", {.most = 12}}}, "loss_50",
                   {.peers = 120, .share = 0.05});
 }
 TEST(Teams, ATwentiethStutter) { expect_passes("stutter_90", {.peers = 120, .share = 0.05}); }
