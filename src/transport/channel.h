@@ -25,6 +25,8 @@ class Channel {
           Receiver receiver);
   ~Channel() { runtime_.network.set_receiver({}); }
 
+  SharedClock& shared_clock() { return shared_clock_; }
+
   // The frames of a burst leave together, in one system call, when the one that ends it is sent.
   void send(Contact to, Frame frame, std::string_view payload);
 

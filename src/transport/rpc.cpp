@@ -113,6 +113,8 @@ void Rpc::note_call_from(Address caller, Duration round_trip) {
 
 void Rpc::set_machines(Machines machines) { parts_->meter.set_machines(std::move(machines)); }
 
+SharedClock& Rpc::shared_clock() { return parts_->channel.shared_clock(); }
+
 RetryAccount& Rpc::retries() { return parts_->retries; }
 
 const Counters& Rpc::counters() const { return parts_->channel.counters(); }

@@ -15,6 +15,7 @@
 #include "transport/messages.h"
 #include "transport/pressure.h"
 #include "transport/retry_account.h"
+#include "transport/shared_clock.h"
 
 namespace mosaic::transport {
 
@@ -94,6 +95,7 @@ class Rpc {
   void set_peer_count(size_t peers);
   // Whoever sends a message again, to the same peer or another, pays from this first.
   RetryAccount& retries();
+  SharedClock& shared_clock();
   const Counters& counters() const;
   // Bytes a second, or 0 for no limit. Classes take their turn by priority, and control is exempt.
   void limit_upload(uint64_t bytes_per_second);

@@ -13,7 +13,9 @@ class SharedClock {
  public:
   explicit SharedClock(const Clock& clock) : clock_(clock), offset_(-clock.now().time_since_epoch()) {}
 
-  Duration now() const { return clock_.now().time_since_epoch() + offset_; }
+  Duration now() const { return at(clock_.now()); }
+  // No earlier than what it showed at that moment of this peer's clock.
+  Duration at(Time moment) const { return moment.time_since_epoch() + offset_; }
 
   void hear(Duration sent) {
     if (const Time own = clock_.now(); own >= settles_at_) {
