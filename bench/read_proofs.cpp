@@ -27,11 +27,10 @@ int run(int argc, char** argv) {
   const std::map<std::string, std::function<void(SearchedNetwork&)>> beginnings = {
       {"calm", [](SearchedNetwork&) {}},
       {"loss", [](SearchedNetwork& network) { network.set_loss(0.001); }},
-      {"kill_keeper", [](SearchedNetwork& network) { network.keeper(0).kill(); }},
-      {"slow_keeper", [](SearchedNetwork& network) { network.keeper(1).host.line().set_quality({.delay = 125ms}); }},
-      {"move_keeper", [](SearchedNetwork& network) { network.move_away_from(network.keeper(0)); }},
-      {"kill_relay", [](SearchedNetwork& network) { network.upper_relay().kill(); }},
-      {"slow_relay", [](SearchedNetwork& network) { network.upper_relay().host.line().set_quality({.delay = 125ms}); }},
+      {"kill_juror", [](SearchedNetwork& network) { network.juror(0).kill(); }},
+      {"slow_juror",
+       [](SearchedNetwork& network) { network.juror(kPanels).host.line().set_quality({.delay = 125ms}); }},
+      {"move_juror", [](SearchedNetwork& network) { network.move_away_from(network.juror(2 * kPanels)); }},
       {"kill_peer", [](SearchedNetwork& network) { network.any_peer().kill(); }},
       {"move_peer",
        [](SearchedNetwork& network) { network.move_away_from(network.victim(network.any_peer().dht().self())); }},
@@ -42,6 +41,7 @@ int run(int argc, char** argv) {
   app.add_option("--machines", shape.machines)->capture_default_str();
   app.add_option("--regions", shape.regions, "150 ms apart, with 20 to 30 ms inside each")->capture_default_str();
   app.add_flag("--always-confirm", shape.always_confirm);
+  app.add_flag("!--unlabelled", shape.has_labels, "The peers are not told their regions");
   app.add_option("--seed", shape.seed)->capture_default_str();
   app.add_option("--rate", searches_per_second, "Searches a second, over all peers")->capture_default_str();
   app.add_option("--seconds", seconds, "Of each spell")->capture_default_str();

@@ -19,6 +19,7 @@ FOLDERS = {
         "gossip",
         "directory",
         "upgrade",
+        "juries",
         "reads",
         "liveness",
         "consensus",

@@ -7,8 +7,8 @@ The two seeds that we traced took about 0.4 s a round: lookups, twins, more reco
 
 **Fix.** The crowd's lookups are widened beside the last records, and by six times the copies that are known.
 
-**What remains.** Four such rounds still pass the default 2 s over longer paths, by arithmetic from round trips of about 170 ms. The answer is then `partial`.
+**What remained.** Four such rounds still passed the default 2 s over longer paths, and the answer was then `partial`. Since the [juries](../juries.md), lookups are not confirmed.
 
 **Test.** Only the wide seeds, which any change draws anew. Those five pass, and so did the 200 new ones from 9100201.
 
-**Expected to fail.** `CompleteAnswers.HundredsOfCopiesAreReadInTimeFromAcrossTheWorld`, with 600 copies and round trips of 250 ms.
+`CompleteAnswers.HundredsOfCopiesAreReadInTimeFromAcrossTheWorld` now passes too, with 600 copies and round trips of 250 ms.

@@ -245,6 +245,8 @@ wire::Config to_wire(const Config& config) {
     *out.add_former_holders() = to_wire(peer);
   }
   out.set_replaced_at(config.replaced_at);
+  out.set_decided_at(config.times.decided_at.count());
+  out.set_fence(config.times.fence.count());
   return out;
 }
 
@@ -259,7 +261,8 @@ Config from_wire(const wire::Config& config) {
              .predates_floor = !config.knows_floor(),
              .rebuild = config.rebuild(),
              .planned_at = config.planned_at(),
-             .replaced_at = config.replaced_at()};
+             .replaced_at = config.replaced_at(),
+             .times = {Duration(config.decided_at()), Duration(config.fence())}};
   for (const wire::Member& member : config.members()) {
     out.members.push_back({from_wire(member.peer()), static_cast<Role>(member.role()), member.admitted(),
                            member.votes(), member.retiring(), member.suspended(), member.suspensions()});

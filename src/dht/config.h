@@ -8,6 +8,7 @@
 
 #include "dht/peer_info.h"
 #include "dht/replication.pb.h"
+#include "runtime/clock.h"
 
 namespace mosaic::dht {
 
@@ -65,6 +66,17 @@ struct Assent {
 };
 
 struct Config {
+  // By the SharedClock. Whoever sees the epoch decided sets them, so they are no part of the decision: two copies may
+  // differ in them, and either is right. See tests/models/dating.pml.
+  struct Times {
+    // No jury of an earlier epoch was told a later time, and no lease from one ends over kLease later.
+    Duration decided_at{};
+    // The leases of all dropped holders end by then, so no write is saved until it has been told to the juries.
+    Duration fence{};
+
+    bool operator==(const Times& /*other*/) const { return true; }
+  };
+
   Range range;
   Epoch epoch = 0;
   // Serving holders come first, then filling ones, then witnesses.
@@ -97,6 +109,7 @@ struct Config {
   // gets its place again. They have only `id` and `is_part_time`, and no promise rests on them.
   std::vector<PeerInfo> former_holders;
   int64_t replaced_at = 0;
+  Times times{};
 
   // The member that is this very run.
   std::optional<size_t> place_of(Incarnation incarnation) const;

@@ -6,6 +6,7 @@
 #include "dht/config.h"
 #include "dht/dht.h"
 #include "dht/directory/directory.h"
+#include "dht/juries/fences.h"
 #include "dht/liveness/control_account.h"
 #include "dht/liveness/verdict.h"
 #include "dht/network_clock.h"
@@ -36,6 +37,7 @@ struct Context {
   // Until then, a forced recovery may go by what this peer has told it of its copies.
   Time mustered_until{};
   NetworkClock network_clock{runtime.clock, store};
+  Fences fences{runtime, rpc, directory};
   Neighbours neighbours{now()};
   ControlAccount account{};
 

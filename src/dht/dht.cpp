@@ -107,7 +107,7 @@ struct Dht::Parts {
         self_check(context, replicas, surveyor),
         makeup_finder(context, replicas),
         roll_call(context, replicas),
-        recovery(context, replicas, surveyor),
+        recovery(context, replicas, surveyor, reads.hearings()),
         leftovers(context, replicas, loads),
         reconfigurer(context, replicas, probes, loads, surveyor),
         balancer(context, replicas, loads, reconfigurer),
@@ -385,6 +385,7 @@ Task<> Dht::refresh_mean_load() { return parts_->loads.resample(); }
 
 Status Dht::status() const {
   Status status{.epochs_decided = parts_->reconfigurer.epochs_decided(),
+                .tellings = parts_->context.fences.teller().tellings(),
                 .repair_bytes_received = parts_->filler.bytes_received(),
                 .stalled = parts_->self_check.is_stalled(),
                 .awaited = parts_->self_check.awaited(),

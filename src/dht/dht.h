@@ -184,6 +184,7 @@ struct Status {
   // Ranges of this peer that lack holders, are being filled, or are about to lose a dead voter.
   size_t repairs_in_progress = 0;
   uint64_t epochs_decided = 0;
+  uint64_t tellings = 0;
   uint64_t repair_bytes_received = 0;
   // Kept in memory for holders that may have missed them.
   size_t recent_write_bytes = 0;

@@ -23,8 +23,8 @@ class ReplicaView {
   virtual Future<std::vector<Key>> confirm(std::vector<Key> keys) = 0;
   // About how long that takes for this peer's ranges. Nothing if it serves none.
   virtual std::optional<Duration> time_to_confirm() const = 0;
-  // Nothing unless it `can_answer`. A majority of the voters has given promises that were asked for no earlier.
-  virtual std::optional<Time> leased_at(Key key) const = 0;
+  // Nothing unless it `can_answer`. No write is saved without this holder until that time has been told to the juries.
+  virtual std::optional<Duration> lease_end(Key key) const = 0;
   // How often this run has been admitted as a holder. While it stays the same, no range was lost and got back.
   virtual uint32_t admissions() const = 0;
   // Counts work done for a key, so that busy ranges move or gain holders.

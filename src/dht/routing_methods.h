@@ -9,8 +9,9 @@ inline constexpr transport::Method kNewsMethod{25, transport::Priority::control}
 inline constexpr transport::Method kFetchMethod{26, transport::Priority::background};
 inline constexpr transport::Method kFindRouteMethod{23, transport::Priority::search};
 inline constexpr transport::Method kReadMethod{24, transport::Priority::search};
-inline constexpr transport::Method kPollMethod{27, transport::Priority::control};
-inline constexpr transport::Method kTellTimeMethod{28, transport::Priority::search};
+inline constexpr transport::Method kHearMethod{21, transport::Priority::search};
+inline constexpr transport::Method kTellMethod{22, transport::Priority::search};
+inline constexpr transport::Method kAskTellerMethod{31, transport::Priority::search};
 inline constexpr transport::Method kRecheckMethod{30, transport::Priority::search};
 
 }  // namespace mosaic::dht

@@ -41,17 +41,6 @@ class RetryAccount {
     return true;
   }
 
-  // For a dearer way that a network with room can take at any time.
-  bool spend_under_pressure(double messages) {
-    if (pressure_.level() == 0) {
-      return true;
-    }
-    earn(0);
-    const bool can_pay = for_poor_odds_ >= messages;
-    for_poor_odds_ -= can_pay ? messages : 0;
-    return can_pay;
-  }
-
   // The transport calls this for each reply. Others may give back what they spent on messages that did their job.
   void earn(double messages) {
     const Time now = clock_.now();

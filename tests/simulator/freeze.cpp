@@ -12,10 +12,8 @@ namespace {
 
 constexpr size_t kFreezesInEpisode = 3;
 constexpr size_t kImagesChanged = 6;
-// A region may freeze whole if the others have one in this many peers.
-constexpr size_t kPeersForEachElsewhere = 20;
-// A clock counts as running once it has run for 12 s.
-constexpr Duration kTimeBetweenFreezes = 13s;
+constexpr size_t kFewMachines = 3;
+constexpr Duration kLongestTimeBetweenFreezes = 13s;
 
 Peer* peer_in_a_handover(Simulation& simulation) {
   for (int polls = 0; polls < 200; ++polls) {
@@ -36,12 +34,13 @@ std::vector<Peer*> draw_victims(Simulation& simulation) {
   Peer& first = busy != nullptr && random.chance(0.5) ? *busy : simulation.any_running_peer();
   const size_t peers = simulation.cluster.running().size();
   if (std::vector<Peer*> region = peers_in_region_of(simulation.cluster, first);
-      (peers - region.size()) * kPeersForEachElsewhere >= peers && random.chance(0.5)) {
+      region.size() < peers && random.chance(0.5)) {
     simulation.faults.add(Fault::frozen_region);
     return region;
   }
   std::vector<Peer*> victims = {&first};
-  for (size_t left = random.below(Freeze::kMostMachines); left > 0; --left) {
+  // Any number may freeze, but with many the others can save little.
+  for (size_t left = random.below(random.chance(0.6) ? kFewMachines : peers); left > 0; --left) {
     victims.push_back(&simulation.any_running_peer());
   }
   return victims;
@@ -136,7 +135,8 @@ void freeze_and_thaw(Simulation& simulation) {
     freeze.thaw();
     simulation.run_for(random.chance(0.5) ? 0s : random.between({}, 3s));
     simulation.world.fabric().heal();
-    simulation.run_for(kTimeBetweenFreezes);
+    simulation.run_for(random.chance(0.5) ? kLongestTimeBetweenFreezes
+                                          : random.between({}, kLongestTimeBetweenFreezes));
   }
 }
 

@@ -10,9 +10,6 @@ namespace mosaic::simulator {
 // have ended, and hear only each other until the fabric heals.
 class Freeze {
  public:
-  // The most that the guarantees allow, unless they are of one region among several.
-  static constexpr size_t kMostMachines = 3;
-
   // Freezes the machines of these peers.
   Freeze(Simulation& simulation, const std::vector<Peer*>& peers);
 

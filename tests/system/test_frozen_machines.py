@@ -163,7 +163,7 @@ def wrong_answers_after_a_freeze(peers, frozen, heals):
 @pytest.mark.parametrize(("count", "heals"), [(1, False), (3, False), (3, True)])
 def test_machines_that_thaw_together_give_no_old_answer(site, count, heals):
     peers = found_with_clocks_to_stop(site)
-    # One of the first range's holders is a keeper.
+    # The first range's voters are a jury.
     rows = (row for peer in peers for row in peer.status(detail=True)["ranges"])
     holders = next(row for row in rows if row["range"].startswith("0" * 16))["serving"]
     machines = [site.at(holder).machine for holder in holders[:count]]

@@ -12,6 +12,7 @@
 #include "app/peer/door.h"
 #include "app/version.h"
 #include "dht/directory/directory.h"
+#include "dht/juries/hearings.h"
 #include "dht/reads/reads.h"
 #include "members/lobby_port.h"
 #include "runtime/stopwatch.h"
@@ -242,7 +243,10 @@ void add_network_metrics(Metrics& metrics, search::Node& node) {
   metrics.add("mosaic_proofs_total", "Searches whose reads had to be shown to be current.", reads.proofs);
   metrics.add("mosaic_proofs_confirmed_total", "Those whose lookups waited for a holder's voters.",
               reads.proofs_with_confirmations);
-  metrics.add("mosaic_proofs_failed_total", "Those that were repeated, or ran out of time.", reads.failed_proofs);
+  metrics.add("mosaic_proofs_failed_total", "Those that left a lookup in doubt.", reads.failed_proofs);
+  metrics.add("mosaic_late_hearings_total", "Hearings that had to summon further jurors.",
+              node.dht().reads().hearings().late());
+  metrics.add("mosaic_tellings_total", "Times that it told the juries a time.", node.dht().status().tellings);
   metrics.add("mosaic_redirects_total", "Reads that went by a stale route.", reads.redirects);
   metrics.add("mosaic_spare_core_messages_total", "Messages of lookups that a spare core worked on.",
               reads.messages_answered_aside);

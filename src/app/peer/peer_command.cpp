@@ -227,7 +227,7 @@ void add_tuning_options(CLI::App& command, PeerSettings& settings) {
         name, [features] { std::ranges::for_each(features, [](bool* on) { *on = false; }); }, help);
   };
   command.add_flag("--always-confirm", settings.node.dht.always_confirm,
-                   "Slower searches that miss no copy even if machines of several regions are frozen together");
+                   "Slower searches, whose holders each ask their voters in place of the juries");
   command
       .add_option("--split-at", index.split_at,
                   "List length at which a word splits (default: suits the network's size)")

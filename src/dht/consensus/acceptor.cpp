@@ -59,6 +59,8 @@ Task<wire::Vote> Acceptor::vote(wire::Proposal proposal) {
   }
   replica->vote(proposal, vote);
   vote.set_closed_by(replica->place() ? 0 : context_.store.closed_by());
+  // The wait above has taken the shared time past the ends that this run has promised any dropped holder.
+  vote.set_time((replica->place() ? context_.rpc.shared_clock().now() : replicas_.horizon().of_earlier_runs()).count());
   replicas_.save(*replica);
   const Time began = context_.now();
   const Time contested_until = replica->contested_until();

@@ -16,6 +16,10 @@ constexpr Duration kFirstRetry = 20ms;
 // A claim takes up to 22 bytes.
 constexpr int kMaxClaimsInMessage = 4096;
 
+Duration end_of(const auto& message, int promise) {
+  return Duration(promise < message.dated_size() && message.dated(promise) ? message.lease_end() : 0);
+}
+
 }  // namespace
 
 Leases::Leases(Context& context, Replicas& replicas, Probes& probes, LoadExchange loads)
@@ -157,6 +161,7 @@ void Leases::claim(Round& round, Replica& replica, transport::Contact to) {
   if (to.incarnation == self) {
     if (const Time now = context_.now(); !replica.outdated() && replica.promise(self, now)) {
       replica.count_grant(self, now);
+      replica.count_end(self, replica.dates_promises() ? replicas_.end_of_promise(now) : 0s);
     }
     return;
   }
@@ -175,6 +180,10 @@ void Leases::claim(Round& round, Replica& replica, transport::Contact to) {
   heartbeat.set_stamp(asker.stamp);
   heartbeat.add_promises(self < listener.incarnation && asker.replied_at && !replica.outdated() &&
                          replica.promise(listener.incarnation, *asker.replied_at));
+  heartbeat.add_dated(replica.dates_promises());
+  if (asker.replied_at && self < listener.incarnation) {
+    heartbeat.set_lease_end(replicas_.end_of_promise(*asker.replied_at).count());
+  }
 }
 
 Time Leases::short_from(const Replica& replica) const {
@@ -317,6 +326,7 @@ Task<> Leases::exchange(Message message) {
     Replica* replica = replicas_.at(from_wire(heartbeat.claims(i).range()), heartbeat.claims(i).epoch());
     if (replica != nullptr && answered.verdicts(i) == wire::GRANTED) {
       replica->count_grant(reply->from, asked_at);
+      replica->count_end(reply->from, end_of(answered, i));
       replica->note_contact(replier.heard);
     } else if (replica != nullptr && answered.verdicts(i) == wire::BEHIND) {
       replicas_.teach(to, *replica);
@@ -358,12 +368,14 @@ wire::HeartbeatReply Leases::answer(transport::Contact from, const wire::Heartbe
   for (int i = 0; i < heartbeat.claims_size(); ++i) {
     const Range range = from_wire(heartbeat.claims(i).range());
     Replica* replica = replicas_.at(range, heartbeat.claims(i).epoch());
+    reply.add_dated(replica != nullptr && replica->dates_promises());
     if (replica == nullptr) {
       reply.add_verdicts(replicas_.answer_mismatch(range, heartbeat.claims(i).epoch(), *reply.mutable_newer()));
       continue;
     }
     if (is_for_this_run && i < heartbeat.promises_size() && heartbeat.promises(i)) {
       replica->count_grant(from.incarnation, asked_at);
+      replica->count_end(from.incarnation, end_of(heartbeat, i));
       caller.promised_from = asked_at;
     }
     const bool granted = !heartbeat.deaf() && replica->promise(from.incarnation, now);
@@ -379,6 +391,7 @@ wire::HeartbeatReply Leases::answer(transport::Contact from, const wire::Heartbe
     metronome_.hear_leader();
   }
   watch_leases();
+  reply.set_lease_end(replicas_.end_of_promise(now).count());
   reply.set_stamp(now.time_since_epoch().count());
   *reply.mutable_strikes() = context_.own_strikes();
   *reply.mutable_load() = loads_.own();

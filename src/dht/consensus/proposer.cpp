@@ -63,6 +63,24 @@ bool is_half_unrestarted(const Config& config, const std::vector<wire::Vote>& vo
 
 }  // namespace
 
+Config::Times times_after(const Config& current, const std::vector<wire::Vote>& votes, bool ends_a_lease) {
+  Config::Times times{.decided_at = current.times.decided_at + (ends_a_lease ? kLease : 0s)};
+  Duration latest_horizon{};
+  size_t unrestarted = 0;
+  for (const wire::Vote& vote : votes) {
+    const std::optional<size_t> place = current.place_of(Incarnation{vote.voter().incarnation()});
+    Duration& latest = place ? times.decided_at : latest_horizon;
+    latest = std::max(latest, Duration(vote.time()));
+    unrestarted += place && current.members[*place].votes ? 1 : 0;
+  }
+  // A horizon makes the time leap, so it counts only if a majority may have promised what no other vote remembers.
+  if (unrestarted + current.majority() <= current.voter_count()) {
+    times.decided_at = std::max(times.decided_at, latest_horizon);
+  }
+  times.fence = ends_a_lease ? times.decided_at : current.times.fence;
+  return times;
+}
+
 bool Proposer::is_unwilling(PeerId peer) const {
   const auto found = unwilling_until_.find(peer);
   return found != unwilling_until_.end() && context_.now() < found->second;
@@ -114,20 +132,20 @@ struct Proposer::SecondPhase {
   wire::Proposal proposal;
   std::vector<PeerInfo> known;
   Duration patience;
-  Promise<bool> accepted;
+  Promise<std::optional<Config::Times>> accepted;
 };
 
-Task<bool> Proposer::run_second_phase(Config current, wire::Proposal proposal, std::vector<PeerInfo> known,
-                                      Duration patience) {
+Task<std::optional<Config::Times>> Proposer::run_second_phase(Config current, wire::Proposal proposal,
+                                                              std::vector<PeerInfo> known, Duration patience) {
   const Replica* own = replicas_.at(current);
   if (own == nullptr) {
-    co_return false;
+    co_return std::nullopt;
   }
   if (own->resigned()) {
     proposal.add_resigned(static_cast<uint64_t>(context_.self.incarnation));
   }
   SecondPhase phase{std::move(current), std::move(proposal), std::move(known), patience,
-                    Promise<bool>(context_.clock())};
+                    Promise<std::optional<Config::Times>>(context_.clock())};
   TaskScope tries;
   tries.spawn(ask_to_accept(&phase));
   for (const size_t holder : own->leases_ended_by(phase.proposal)) {
@@ -141,8 +159,12 @@ Task<> Proposer::ask_to_accept(SecondPhase* phase) {
     const Time now = context_.now();
     phase->proposal.set_wait_ms(to_wire_ms(own->withhold_leases(phase->proposal, now) - now));
   }
+  const auto votes = co_await run_phase(phase->current, phase->proposal, phase->known, {}, kLease + phase->patience);
+  const Replica* own = replicas_.at(phase->current);
   phase->accepted.set(
-      (co_await run_phase(phase->current, phase->proposal, phase->known, {}, kLease + phase->patience)).has_value());
+      votes && own != nullptr
+          ? std::optional(times_after(phase->current, *votes, !own->leases_ended_by(phase->proposal).empty()))
+          : std::nullopt);
 }
 
 Task<> Proposer::ask_again_once_resigned(SecondPhase* phase, PeerInfo holder) {
@@ -179,8 +201,13 @@ Task<std::optional<wire::Successors>> Proposer::propose(Config current, std::opt
       (current.is_rebuilt() || !is_half_unrestarted(current, *promises))) {
     *proposal.mutable_value()->mutable_mark() = replicas_.lineage().draw_mark();
   }
-  if (!co_await run_second_phase(current, proposal, known, patience)) {
+  const std::optional<Config::Times> times = co_await run_second_phase(current, proposal, known, patience);
+  if (!times) {
     co_return std::nullopt;
+  }
+  for (wire::Config& successor : *proposal.mutable_value()->mutable_configs()) {
+    successor.set_decided_at(times->decided_at.count());
+    successor.set_fence(context_.fences.is_told(times->fence) ? 0 : times->fence.count());
   }
 
   ++epochs_decided_;

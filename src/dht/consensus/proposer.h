@@ -8,6 +8,9 @@
 
 namespace mosaic::dht {
 
+// Those of the epoch that these votes have decided.
+Config::Times times_after(const Config& current, const std::vector<wire::Vote>& votes, bool ends_a_lease);
+
 // The proposer's half of Paxos.
 class Proposer {
  public:
@@ -28,8 +31,10 @@ class Proposer {
  private:
   struct SecondPhase;
 
-  // Whether a quorum accepts. The voters are asked again whenever a holder resigns, since they can then wait less.
-  Task<bool> run_second_phase(Config current, wire::Proposal proposal, std::vector<PeerInfo> known, Duration patience);
+  // The times of the next epoch, if a quorum accepts. The voters are asked again whenever a holder resigns, since they
+  // can then wait less.
+  Task<std::optional<Config::Times>> run_second_phase(Config current, wire::Proposal proposal,
+                                                      std::vector<PeerInfo> known, Duration patience);
   Task<> ask_to_accept(SecondPhase* phase);
   Task<> ask_again_once_resigned(SecondPhase* phase, PeerInfo holder);
   // The votes in favour, if they are a quorum. It also asks the recruits, and waits for their answers.

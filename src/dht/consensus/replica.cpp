@@ -132,14 +132,15 @@ void Replica::vote(const wire::Proposal& proposal, wire::Vote& vote) {
   }
 }
 
-bool Replica::stands_by(Incarnation holder) const {
+bool Replica::may_be_heard() const {
   const auto needs_these_voters = [this](const wire::Config& next) {
     return majorities_meet(config_, from_wire(next));
   };
   // A restarted voter has no place, and may have forgotten what it accepted.
-  return place_ && (!noted_.has_accepted() || (keeps_holding(noted_.accepted(), holder) &&
-                                               std::ranges::all_of(noted_.accepted().configs(), needs_these_voters)));
+  return place_ && std::ranges::all_of(noted_.accepted().configs(), needs_these_voters);
 }
+
+bool Replica::stands_by(Incarnation holder) const { return may_be_heard() && keeps_holding(noted_.accepted(), holder); }
 
 bool Replica::promise(Incarnation holder, Time heard) {
   const std::optional<size_t> asker = config_.place_of(holder);
@@ -167,6 +168,21 @@ void Replica::count_grant(Incarnation voter, Time asked_at) {
   if (const size_t majority = config_.majority(); grants.size() >= majority) {
     std::ranges::sort(grants, std::greater());
     holding_.lease_until = std::max(holding_.lease_until, grants[majority - 1] + kTrustedLease);
+  }
+}
+
+void Replica::count_end(Incarnation voter, Duration end) {
+  const std::optional<size_t> place = config_.place_of(voter);
+  if (!place || !config_.members[*place].votes) {
+    return;
+  }
+  ties_[*place].granted_end = std::max(ties_[*place].granted_end, end);
+  for (const Tie& tie : ties_) {
+    const size_t as_late =
+        std::ranges::count_if(ties_, [&](const Tie& other) { return other.granted_end >= tie.granted_end; });
+    if (as_late >= config_.majority()) {
+      holding_.lease_end = std::max(holding_.lease_end, tie.granted_end);
+    }
   }
 }
 

@@ -90,6 +90,13 @@ class Replica {
   // Whether this voter promises the holder not to drop it until kLease after its asking was `heard`.
   bool promise(Incarnation holder, Time heard);
   void count_grant(Incarnation voter, Time asked_at);
+  // Whether its promises may state an end by the SharedClock. A vote hands on only those that came before it.
+  bool dates_promises() const { return place_ && !noted_.has_accepted(); }
+  void count_end(Incarnation voter, Duration end);
+  // The latest that a majority of one epoch's voters have each stated.
+  Duration lease_end() const { return holding_.lease_end; }
+  // Whether no later voters can have been told a time without some of any majority of the present ones.
+  bool may_be_heard() const;
   std::optional<Time> granted_at(size_t voter) const { return ties_[voter].granted_at; }
   Time lease_until() const { return holding_.lease_until; }
   // In this epoch. Below zero while it has one.
@@ -163,12 +170,15 @@ class Replica {
     Time withheld_until{};
     // When this peer asked for the last promise that the member gave it.
     std::optional<Time> granted_at;
+    // The latest end that the member has stated.
+    Duration granted_end{};
   };
   // Only a new admission mends a damaged one.
   enum class Fill : uint8_t { under_way, done, damaged };
   // For as long as one admission as a holder lasts.
   struct Holding {
     Time lease_until{};
+    Duration lease_end{};
     Fill fill = Fill::under_way;
     bool unfit = false;
     std::optional<Time> compare_at;

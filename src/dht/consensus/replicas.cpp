@@ -162,6 +162,7 @@ void Replicas::adopt_if_newer(const Config& config) {
     lineage_.confirm();
   }
   save(replica);
+  horizon_.keep_ahead();
   publish_route(replica);
   drop_unneeded_data(replica);
   if (has_handed_over) {
@@ -220,6 +221,7 @@ std::optional<Replica> Replicas::carve(Range range) {
 
 Replica& Replicas::install(Replica replica) {
   context_.network_clock.hear(replica.latest_date());
+  context_.rpc.shared_clock().hear(replica.config().times.decided_at);
   const Key first = replica.config().range.first;
   return replicas_.emplace(first, std::move(replica)).first->second;
 }
@@ -246,6 +248,7 @@ bool Replicas::store(Replica& replica, const Batch& entries) {
 
 Task<> Replicas::close_store() {
   is_closed_ = true;
+  horizon_.stop();
   // A decided epoch that this peer has not heard of may list it in any range that binds it.
   const auto has_lost_data = [this](const auto& entry) {
     return !entry.second.intact() && entry.second.binds(context_.self);
@@ -258,6 +261,7 @@ Task<> Replicas::close_store() {
 void Replicas::tick() {
   if (!replicas_.empty()) {
     context_.network_clock.save_if_due();
+    horizon_.keep_ahead();
   }
   for (auto& [first, replica] : replicas_) {
     if (replica.tick(context_.now(), context_.network_clock.seconds(), context_.store.keeps_deletions_for())) {
@@ -420,8 +424,30 @@ bool Replicas::is_long_unable(Key key) const {
          replica->without_lease_for(context_.now()) > kLease;
 }
 
-std::optional<Time> Replicas::leased_at(Key key) const {
-  return can_answer(key) ? std::optional(containing(key)->lease_until() - kTrustedLease) : std::nullopt;
+std::optional<Duration> Replicas::lease_end(Key key) const {
+  return can_answer(key) ? std::optional(containing(key)->lease_end()) : std::nullopt;
+}
+
+Duration Replicas::end_of_promise(Time heard) {
+  if (!replicas_.empty()) {
+    horizon_.keep_ahead();
+  }
+  return std::min(context_.rpc.shared_clock().at(heard) + kLease, horizon_.synced());
+}
+
+std::optional<JurySeats::Seat> Replicas::seat_at(Key key) const {
+  const Replica* replica = containing(key);
+  if (replica == nullptr || replica->outdated()) {
+    return std::nullopt;
+  }
+  const Config& config = replica->config();
+  Seat seat{config.range, config.epoch, config.rebuild, config.times.decided_at, {}};
+  for (const Member& member : config.members) {
+    seat.voters.insert(seat.voters.end(), member.votes ? 1 : 0, {member.peer.id, member.peer.contact()});
+  }
+  seat.may_be_heard = !is_closed_ && replica->may_be_heard() && replica->me()->votes;
+  seat.may_be_told = seat.may_be_heard && replica->dates_promises();
+  return seat;
 }
 
 void Replicas::count_read(Key key) {

@@ -5,17 +5,19 @@
 #include <vector>
 
 #include "dht/consensus/confirmer.h"
+#include "dht/consensus/horizon.h"
 #include "dht/consensus/lineage.h"
 #include "dht/consensus/overruled_copies.h"
 #include "dht/consensus/replica.h"
 #include "dht/context.h"
+#include "dht/juries/juror.h"
 #include "dht/replica_view.h"
 
 namespace mosaic::dht {
 
 // This peer's replicas, which never overlap, and the spreading of decided configurations. Each is kept for good, so
 // that a former voter can answer an old epoch with a newer one. Do not keep a pointer to one across a wait.
-class Replicas : public ReplicaView {
+class Replicas : public ReplicaView, public JurySeats {
  public:
   // Loads the replicas that earlier runs left. `on_change` runs after each adoption, with the range's earlier
   // configuration if one was known. It must not adopt anything.
@@ -26,6 +28,9 @@ class Replicas : public ReplicaView {
   std::map<Key, Replica>& all() { return replicas_; }
   const std::map<Key, Replica>& all() const { return replicas_; }
   Lineage& lineage() { return lineage_; }
+  Horizon& horizon() { return horizon_; }
+  // Of a lease whose promise runs from that moment.
+  Duration end_of_promise(Time heard);
   OverruledCopies& overruled() { return overruled_; }
   Replica* containing(Key key);
   const Replica* containing(Key key) const;
@@ -69,9 +74,11 @@ class Replicas : public ReplicaView {
   Future<std::vector<Key>> confirm(std::vector<Key> keys) override { return confirmer_.confirm(std::move(keys)); }
   std::optional<Duration> time_to_confirm() const override { return confirmer_.usual_time(); }
   bool is_long_unable(Key key) const override;
-  std::optional<Time> leased_at(Key key) const override;
+  std::optional<Duration> lease_end(Key key) const override;
   uint32_t admissions() const override { return admissions_; }
   void count_read(Key key) override;
+  std::optional<Seat> seat_at(Key key) const override;
+  Task<bool> remember(Duration time) override { return horizon_.reach(replicas_.empty() ? 0s : time); }
 
  private:
   std::vector<const Replica*> overlapping(Range range) const;
@@ -104,6 +111,8 @@ class Replicas : public ReplicaView {
   OverruledCopies overruled_{context_.store};
   Lineage lineage_{context_, replicas_};
   Confirmer confirmer_{context_, *this};
+  Horizon horizon_{context_.clock(), context_.store, context_.rpc.shared_clock()};
+  Juror juror_{context_.rpc, *this};
   bool is_closed_ = false;
   TaskScope tasks_;
 };

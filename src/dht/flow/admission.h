@@ -36,7 +36,6 @@ class Admission {
   Task<Ticket> admit_write(Time deadline, double client_share = 1);
   // A removal may be urgent, so no queue refuses it. Beside others it waits as a publish does.
   Task<Ticket> admit_removal(Time deadline, double client_share = 1);
-  bool is_shedding() const { return rpc_.pressure().has_lasted(); }
   // Whether background work is slow on purpose, as it is for a while after an overload.
   bool holds_background_back() const;
   // Takes on only as many requests at once as the link can send in time. Zero is no limit.

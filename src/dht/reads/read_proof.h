@@ -9,19 +9,19 @@ namespace mosaic::dht {
 class ProofRun;
 class Reads;
 
-// Spares one request's reads their confirmations, if their service `may_be_proven`. Holders answer at once by their
-// leases, and this shows afterwards that those were still running when it was made. It is right if one of the machines
-// that it counts has had a running clock for KeeperTime::kMemory. See docs/proofs.md. It must not outlive the Reads.
+// Spares one request's reads their confirmations, if their service `may_be_proven`. Holders answer at once and state
+// when their leases end, and this hears the juries, who know every end that a write has passed. No clock need have run.
+// See docs/proofs.md. It must not outlive the Reads.
 class ReadProof {
  public:
-  // Make it as soon as the request has begun, and no sooner. It asks another region for the time.
+  // Make it as soon as the request has begun, and no sooner. It begins the hearing.
   explicit ReadProof(Reads& reads);
   ReadProof(const ReadProof&) = delete;
   ReadProof& operator=(const ReadProof&) = delete;
   ~ReadProof();
 
-  // Call it once, when the last read has ended. If false, no answer may be used: read again without a proof.
-  Task<bool> holds(Time deadline);
+  // Call it once, when the last read has ended. Returns how many answers may lack an acknowledged write.
+  Task<size_t> doubts(Time deadline);
 
  private:
   friend class ReadSession;

@@ -40,11 +40,11 @@ ReadContext::ReadContext(Runtime& runtime, transport::Rpc& rpc, Directory& direc
       rpc(rpc),
       directory(directory),
       options(options),
-      time(runtime, rpc, directory),
-      server(runtime.spare_cores, rpc, directory, replicas, time, counters),
+      server(runtime.spare_cores, rpc, directory, replicas, counters),
       latency(runtime.clock, rpc, directory.self().region),
       choice(directory, latency, runtime.random),
-      clocks(runtime, rpc, directory, replicas, latency) {}
+      hearings(runtime, rpc, directory),
+      replicas_(replicas) {}
 
 // The learned tail follows a rising load too slowly, and a hedge cannot help when all queues are long.
 Duration ReadContext::patience(const PeerInfo& holder) {
@@ -53,6 +53,15 @@ Duration ReadContext::patience(const PeerInfo& holder) {
 
 bool ReadContext::can_afford_haste() const {
   return !rpc.is_congested() && rpc.retries().balance() > transport::RetryAccount::kMostSaved / 4;
+}
+
+Duration ReadContext::time_to_confirm() {
+  constexpr Duration kUsual = 200ms;
+  if (const Time now = clock.now(); now >= time_to_confirm_until_) {
+    time_to_confirm_ = replicas_.time_to_confirm().value_or(kUsual);
+    time_to_confirm_until_ = now + 1s;
+  }
+  return time_to_confirm_;
 }
 
 ReadRun::ReadRun(ReadContext& context, Time deadline, ReadSession::AnswerHandler on_answer,
@@ -394,19 +403,11 @@ void ReadRun::join_proof(std::span<Attempt> attempts) {
     return;
   }
   const auto may_be_proven = [this](uint32_t read) { return context_.server.may_be_proven(reads_[read].service); };
-  context_.holders.clear();
   for (Attempt& attempt : attempts) {
     attempt.is_confirmed_apart = !std::ranges::all_of(reads_of(attempt), may_be_proven);
     if (attempt.holder && !attempt.is_confirmed_apart) {
-      context_.holders.push_back(*attempt.holder);
+      attempt.stage = proof_->prepare_to_ask();
     }
-  }
-  if (context_.holders.empty()) {
-    return;
-  }
-  const ProofRun::StageNumber stage = proof_->prepare_to_ask(context_.holders);
-  for (Attempt& attempt : attempts) {
-    attempt.stage = takes_leases() && !attempt.is_confirmed_apart ? std::optional(stage) : std::nullopt;
   }
 }
 
@@ -488,7 +489,7 @@ void ReadRun::send_all(std::span<const uint32_t> attempts) {
   boost::container::flat_map<LatencyModel::RegionId, std::vector<uint32_t>> by_region;
   for (const uint32_t attempt : attempts) {
     if (attempts_[attempt].is_confirmed_apart) {
-      send(attempt, patience_for(holder_of(attempt)) + context_.clocks.time_to_confirm(), false);
+      send(attempt, patience_for(holder_of(attempt)) + context_.time_to_confirm(), false);
     } else {
       by_region[context_.latency.region_id(holder_of(attempt))].push_back(attempt);
     }
@@ -541,8 +542,8 @@ void ReadRun::send(uint32_t index, Duration patience, bool in_volley) {
 
   const auto call = context_.calls.emplace(context_.calls.end());
   const auto on_reply = [&context = context_, weak = weak_from_this(), call, holder, sent, in_volley,
-                         for_voters = attempt.is_confirmed_apart ? std::optional(context_.clocks.time_to_confirm())
-                                                                 : std::nullopt,
+                         for_voters =
+                             attempt.is_confirmed_apart ? std::optional(context_.time_to_confirm()) : std::nullopt,
                          index](const std::optional<transport::Reply>& reply) {
     if (reply) {
       const std::shared_ptr<ReadRun> run = weak.lock();
@@ -601,7 +602,7 @@ void ReadRun::take_reply(uint32_t index, Incarnation from, std::string_view repl
   attempts_[index].due = Time::max();
   std::erase_if(silent_, [&](uint32_t late) { return attempts_[late].holder == attempts_[index].holder; });
   const std::optional<ProofRun::StageNumber> stage = attempts_[index].stage;
-  const TimeNote note = stage ? take_time_note(reply) : TimeNote{};
+  const LeaseNote note = stage ? take_lease_note(reply) : LeaseNote{};
   keys_answered_.clear();
   ReplyReader reader(reply);
   bool redirected = false;
@@ -644,7 +645,9 @@ void ReadRun::take_reply(uint32_t index, Incarnation from, std::string_view repl
   context_.counters.redirects += redirected ? 1 : 0;
   const Attempt& attempt = attempts_[index];
   if (stage && attempt.holder) {
-    proof_->hear(*stage, *attempt.holder, from, note, keys_answered_);
+    PeerInfo replier = *attempt.holder;
+    replier.incarnation = from;
+    proof_->take(*stage, replier, note, keys_answered_);
   }
   if (has_helped && attempt.is_paid && !context_.rpc.is_congested()) {
     context_.rpc.retries().note_help();

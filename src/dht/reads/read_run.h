@@ -9,7 +9,7 @@
 #include <string_view>
 #include <vector>
 
-#include "dht/reads/clock_choice.h"
+#include "dht/juries/hearings.h"
 #include "dht/reads/holder_choice.h"
 #include "dht/reads/latency_model.h"
 #include "dht/reads/proof_run.h"
@@ -28,6 +28,8 @@ struct ReadContext {
   Duration patience(const PeerInfo& holder);
   // Whether to spend messages on saving a little time.
   bool can_afford_haste() const;
+  // About how long a holder waits for its voters.
+  Duration time_to_confirm();
 
   Clock& clock;
   Network& network;
@@ -35,18 +37,21 @@ struct ReadContext {
   Directory& directory;
   const ReadOptions options;
   ReadCounters counters;
-  Timekeeping time;
   ReadServer server;
   LatencyModel latency;
   HolderChoice choice;
-  ClockChoice clocks;
+  Hearings hearings;
   RecentHandovers handovers;
   // Calls outlive their sessions, because the replies that come too late are the ones that show the tail.
   std::list<transport::Rpc::Call> calls;
   // Kept between uses for their capacity.
   std::vector<HolderChoice::Wish> wishes;
   std::vector<ServiceQuestion> questions;
-  std::vector<PeerInfo> holders;
+
+ private:
+  const ReplicaView& replicas_;
+  Duration time_to_confirm_{};
+  Time time_to_confirm_until_{};
 };
 
 // The state of one ReadSession.

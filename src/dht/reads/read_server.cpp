@@ -18,7 +18,7 @@ constexpr uint8_t kHedgeBit = 0x80;
 constexpr uint8_t kLeaseBit = 0x40;
 constexpr size_t kUsualAnswerBytes = 256;
 // Leaves room for the header that says `deferred`.
-constexpr size_t kMaxReplyBytes = transport::kMaxMessageBytes - sizeof(uint32_t) - TimeNote::kBytes;
+constexpr size_t kMaxReplyBytes = transport::kMaxMessageBytes - sizeof(uint32_t) - LeaseNote::kBytes;
 
 bool parse_request(std::string_view request, std::vector<ServiceQuestion>& questions) {
   questions.clear();
@@ -51,14 +51,14 @@ void pack_question(std::string& request, const ServiceQuestion& asked) {
   request += asked.question.bytes;
 }
 
-TimeNote take_time_note(std::string_view& reply) {
-  if (reply.size() < TimeNote::kBytes) {
+LeaseNote take_lease_note(std::string_view& reply) {
+  if (reply.size() < LeaseNote::kBytes) {
     reply = {};
     return {};
   }
-  ByteReader reader(reply.substr(reply.size() - TimeNote::kBytes));
-  reply.remove_suffix(TimeNote::kBytes);
-  return TimeNote::read(reader);
+  ByteReader reader(reply.substr(reply.size() - LeaseNote::kBytes));
+  reply.remove_suffix(LeaseNote::kBytes);
+  return {Duration(reader.read<int64_t>()), reader.read<uint32_t>()};
 }
 
 ReplyReader::Item ReplyReader::next() {
@@ -76,13 +76,8 @@ ReplyReader::Item ReplyReader::next() {
 }
 
 ReadServer::ReadServer(SpareCores& spare_cores, transport::Rpc& rpc, Directory& directory, ReplicaView& replicas,
-                       const Timekeeping& time, ReadCounters& counters)
-    : spare_cores_(spare_cores),
-      rpc_(rpc),
-      directory_(directory),
-      replicas_(replicas),
-      time_(time),
-      counters_(counters) {
+                       ReadCounters& counters)
+    : spare_cores_(spare_cores), directory_(directory), replicas_(replicas), counters_(counters) {
   rpc.serve(kRecheckMethod, [this](transport::Request request) { waiting_.spawn(recheck(std::move(request))); });
   rpc.serve(kReadMethod, [this](transport::Request request) { on_request(std::move(request)); });
 }
@@ -139,33 +134,26 @@ std::optional<std::string> ReadServer::answer_now(std::span<const ServiceQuestio
 
 ReadServer::Footing ReadServer::footing_for(std::span<const ServiceQuestion> questions) const {
   Footing footing;
-  const bool may_rest_on_lease = !questions.empty() && questions.front().may_rest_on_lease;
+  if (!questions.empty() && questions.front().may_rest_on_lease) {
+    footing.note = {Duration::max(), replicas_.admissions()};
+  }
   for (const ServiceQuestion& asked : questions) {
     const ReadService* service = find(asked.service);
-    const std::optional<Time> leased_at =
-        service != nullptr && service->must_be_confirmed ? replicas_.leased_at(asked.question.key) : std::nullopt;
-    if (!leased_at || (footing.leased_at && leased_at >= footing.leased_at)) {
-      continue;
-    }
-    if (may_rest_on_lease && time_.can_prove(*leased_at)) {
-      footing.leased_at = leased_at;
-    } else if (!may_rest_on_lease || !footing.confirmed.empty() ||
-               rpc_.retries().spend_under_pressure(kDatagramsToConfirm)) {
+    const std::optional<Duration> end =
+        service != nullptr && service->must_be_confirmed ? replicas_.lease_end(asked.question.key) : std::nullopt;
+    if (end && footing.note) {
+      footing.note->end = std::min(footing.note->end, *end);
+    } else if (end) {
       footing.confirmed.push_back(asked.question.key);
     }
-  }
-  if (may_rest_on_lease) {
-    footing.note = time_.note(footing.leased_at);
-    footing.note->admissions = footing.leased_at ? std::optional(replicas_.admissions()) : std::nullopt;
-    footing.note->was_confirmed = !footing.confirmed.empty();
   }
   return footing;
 }
 
 bool ReadServer::supports(const Footing& footing, Key key) const {
-  return (footing.note && footing.note->admissions == replicas_.admissions() &&
-          replicas_.leased_at(key) >= footing.leased_at) ||
-         std::ranges::binary_search(footing.confirmed, key);
+  return footing.note
+             ? footing.note->admissions == replicas_.admissions() && replicas_.lease_end(key) >= footing.note->end
+             : std::ranges::binary_search(footing.confirmed, key);
 }
 
 bool ReadServer::should_answer_aside(std::span<const ServiceQuestion> questions) {
@@ -224,7 +212,8 @@ std::string ReadServer::answer(std::span<const ServiceQuestion> questions, bool 
     std::memcpy(&out[start], &header, sizeof header);
   }
   if (footing.note) {
-    footing.note->append_to(out);
+    append(out, int64_t{footing.note->end.count()});
+    append(out, footing.note->admissions);
   }
   return out;
 }

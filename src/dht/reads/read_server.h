@@ -9,20 +9,16 @@
 #include <vector>
 
 #include "dht/reads/reads.h"
-#include "dht/reads/timekeeping.h"
 #include "runtime/bytes.h"
 
 namespace mosaic::dht {
-
-// What a peer sends for one confirmation.
-inline constexpr double kDatagramsToConfirm = 3;
 
 struct ServiceQuestion {
   ServiceId service{};
   Question question;
   // Another holder was asked first, and has not answered.
   bool is_hedge = false;
-  // The asker will judge the lease, so the reply ends with a TimeNote. It is the same for a whole message.
+  // The asker will judge the lease, so the reply ends with a LeaseNote. It is the same for a whole message.
   bool may_rest_on_lease = false;
 };
 
@@ -30,8 +26,17 @@ inline constexpr size_t kUsualQuestionBytes = 72;
 
 void pack_question(std::string& request, const ServiceQuestion& asked);
 
+struct LeaseNote {
+  static constexpr size_t kBytes = sizeof(int64_t) + sizeof(uint32_t);
+
+  // The first end of the leases on which the reply's answers rest, by the SharedClock.
+  Duration end{};
+  // The holder's ReplicaView::admissions.
+  uint32_t admissions = 0;
+};
+
 // Takes it off the reply's end. A reply that is too short for one becomes empty.
-TimeNote take_time_note(std::string_view& reply);
+LeaseNote take_lease_note(std::string_view& reply);
 inline constexpr std::string_view kRecheckPassed = "\1";
 
 enum class Verdict : uint8_t {
@@ -65,7 +70,7 @@ class ReplyReader {
 class ReadServer {
  public:
   ReadServer(SpareCores& spare_cores, transport::Rpc& rpc, Directory& directory, ReplicaView& replicas,
-             const Timekeeping& time, ReadCounters& counters);
+             ReadCounters& counters);
 
   void serve(ServiceId id, ReadService service);
   void withhold(ServiceId id, std::function<bool(Key)> is_withheld);
@@ -80,9 +85,8 @@ class ReadServer {
   struct Footing {
     // The keys that need the voters' word, and then those that have it, in order.
     std::vector<Key> confirmed;
-    // The oldest lease that the asker is left to judge.
-    std::optional<Time> leased_at;
-    std::optional<TimeNote> note;
+    // If the asker is left to judge the leases.
+    std::optional<LeaseNote> note;
   };
 
   void on_request(transport::Request request);
@@ -98,10 +102,8 @@ class ReadServer {
   void append_route(Key key, std::string& out);
 
   SpareCores& spare_cores_;
-  transport::Rpc& rpc_;
   Directory& directory_;
   ReplicaView& replicas_;
-  const Timekeeping& time_;
   ReadCounters& counters_;
   std::array<ReadService, kServiceCount> services_;
   std::array<std::function<bool(Key)>, kServiceCount> withheld_;

@@ -45,8 +45,8 @@ Reads::Reads(Runtime& runtime, transport::Rpc& rpc, Directory& directory, Replic
 Reads::~Reads() = default;
 
 void Reads::serve(ServiceId id, ReadService service) {
-  if (service.must_be_confirmed && !context_->options.client_only) {
-    context_->time.begin_polling();
+  if (service.may_be_proven && !context_->options.client_only) {
+    context_->hearings.warm_up();
   }
   context_->server.serve(id, std::move(service));
 }
@@ -56,6 +56,9 @@ void Reads::note_handover(Key key) { context_->handovers.add(key); }
 void Reads::withhold(ServiceId id, std::function<bool(Key)> is_withheld) {
   context_->server.withhold(id, std::move(is_withheld));
 }
+
+Hearings& Reads::hearings() { return context_->hearings; }
+
 const ReadCounters& Reads::counters() const { return context_->counters; }
 
 Task<std::optional<std::string>> Reads::read(ServiceId service, Key key, std::string question, Time deadline,

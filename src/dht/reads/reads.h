@@ -21,6 +21,7 @@
 namespace mosaic::dht {
 
 class Directory;
+class Hearings;
 class ReadProof;
 class ReadRun;
 struct ReadContext;
@@ -52,7 +53,7 @@ struct ReadService {
   std::function<bool(const Question&)> count{};
   // Its answers must not rest on the holder's clock. The holder first asks the voters, which takes one more round trip.
   bool must_be_confirmed = false;
-  // An asker's ReadProof may stand in for that. Leave it off wherever an answer must be right whichever clocks stop.
+  // An asker's ReadProof may stand in for that. Leave it off wherever a doubtful answer is of no use.
   bool may_be_proven = false;
 };
 
@@ -63,11 +64,11 @@ struct HolderAnswer {
 };
 
 struct ReadOptions {
-  // Nobody asks a client for the time, so it keeps none.
+  // A client makes few searches, so it does not hear the juries beforehand.
   bool client_only = false;
-  // This peer's searches are then right however many clocks stand still. It is off because they take three times the
-  // datagrams, and across regions four times as long. Turn it on where four or more machines may be frozen together and
-  // are not one region of several. See journal/reads-without-confirmations.md.
+  // This peer's searches then do not rest on the juries. It is off because they take three times the datagrams, and
+  // across regions four times as long, and no answer is more right for it. Turn it on only just after a `recover` that
+  // may have overruled living peers. See journal/juries.md.
   bool always_confirm = false;
 };
 
@@ -80,8 +81,9 @@ struct ReadCounters {
   uint64_t hedge_messages = 0;
   uint64_t redirects = 0;
   uint64_t proofs = 0;
-  // Those in which any answer waited for voters, at once or afterwards.
+  // Those in which any answer waited for voters.
   uint64_t proofs_with_confirmations = 0;
+  // Those that left an answer in doubt.
   uint64_t failed_proofs = 0;
   // Timed requests, by the machine that their last read had first gone to. Only the first few hundred machines.
   std::map<uint32_t, uint64_t> last_reads_by_machine;
@@ -109,6 +111,7 @@ class Reads {
   // Call it on learning that the key has taken over data from another. That may have happened since a ReadProof began.
   void note_handover(Key key);
 
+  Hearings& hearings();
   const ReadCounters& counters() const;
 
  private:
@@ -125,7 +128,7 @@ class ReadSession {
   // answer is valid during the call only. It may add reads, but must not destroy the session.
   using AnswerHandler = std::function<void(uint64_t tag, std::optional<std::string_view> answer)>;
 
-  // With a `proof`, the answers count only once that holds.
+  // With a `proof`, the answers may be old unless that ends without doubts.
   ReadSession(Reads& reads, Time deadline, AnswerHandler on_answer, ReadProof* proof = nullptr);
   ~ReadSession();
 

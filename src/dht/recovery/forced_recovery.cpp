@@ -105,6 +105,16 @@ Era next_era(const std::vector<Config>& stuck, const Muster::Findings& findings)
   return std::min<int>(highest + 1, kLastEraOfRecoveries);
 }
 
+std::vector<Jury> juries_outside(const std::vector<Range>& ranges) {
+  std::vector<Jury> juries;
+  for (Jury jury = 0; jury < kJuries; ++jury) {
+    if (std::ranges::none_of(ranges, [&](Range range) { return range.contains(key_of_jury(jury)); })) {
+      juries.push_back(jury);
+    }
+  }
+  return juries;
+}
+
 Recovery given_up_for(Address silent) {
   return {.failure = fmt::format("nothing was rebuilt, since the peer at {} answered at first, and then fell silent or "
                                  "could not write to its disk. Run this again once it is back, or stopped for good",
@@ -227,6 +237,7 @@ Config ForcedRecovery::rebuild(const Config& config, Era era, const Muster::Find
   // Random, so that two operators do not give one epoch two meanings.
   const Epoch epoch = least + static_cast<Epoch>(context_.runtime.random.below(kEpochLeap));
   Config next = rebuilt_from(config.range, survivors, epoch, context_.runtime.random());
+  next.times = {.decided_at = findings.horizon, .fence = findings.horizon};
   // An operator who recovers on one machine has chosen to go on there.
   if (distinct(findings.present, &PeerInfo::machine) > 1) {
     next.steady_peers = config.steady_peers;
@@ -295,7 +306,11 @@ Task<ForcedRecovery::Diagnosis> ForcedRecovery::diagnose() {
     Diagnosis nearby = co_await examine(std::move(suspects));
     if (nearby.findings.reaches_most && !nearby.stuck.empty() && !nearby.may_lack_writes &&
         !check_for_unread_disk(replicas_.lineage(), nearby.findings.present, began)) {
-      co_return nearby;
+      // The peers that were not called may have been told later times, which a rebuilt jury must know.
+      if (const std::optional<Duration> told = co_await hearings_.hear()) {
+        nearby.findings.horizon = std::max(nearby.findings.horizon, *told);
+        co_return nearby;
+      }
     }
   }
   co_return co_await examine({});
@@ -337,6 +352,10 @@ Task<Recovery> ForcedRecovery::run() {
     co_return *refusal;
   }
   const std::vector<PeerInfo> needed = needed_for(stuck, findings);
+  // A new root shuts out all overruled jurors.
+  if (new_root == 0) {
+    co_await context_.fences.teller().tell_each(juries_outside(recovery.rebuilt), findings.horizon);
+  }
   // Also without a new root: to a peer that has lost its line meanwhile, every range has seemed stuck.
   if (const std::optional<Address> silent = co_await muster_.invite(needed, new_root)) {
     co_return given_up_for(*silent);

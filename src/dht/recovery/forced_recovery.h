@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "dht/dht.h"
+#include "dht/juries/hearings.h"
 #include "dht/placement/survey.h"
 #include "dht/recovery/muster.h"
 
@@ -11,8 +12,8 @@ namespace mosaic::dht {
 // See Dht::force_recovery. It bypasses Paxos, so a range keeps its promises only if the silent members are really gone.
 class ForcedRecovery {
  public:
-  ForcedRecovery(Context& context, Replicas& replicas, Surveyor& surveyor)
-      : context_(context), replicas_(replicas), surveyor_(surveyor), muster_(context, replicas) {}
+  ForcedRecovery(Context& context, Replicas& replicas, Surveyor& surveyor, Hearings& hearings)
+      : context_(context), replicas_(replicas), surveyor_(surveyor), hearings_(hearings), muster_(context, replicas) {}
 
   Task<Recovery> run();
   // Call it about once a second. Ends invitations whose recovery has not come, once the network can work without it.
@@ -42,6 +43,7 @@ class ForcedRecovery {
   Context& context_;
   Replicas& replicas_;
   Surveyor& surveyor_;
+  Hearings& hearings_;
   Muster muster_;
   TaskScope declining_;
 };

@@ -189,6 +189,7 @@ struct Muster::Round {
   std::set<PeerId> finished;
   uint64_t highest_root = 0;
   Era highest_era = 0;
+  Duration horizon{};
   std::map<PeerId, Report> reports;
   std::map<Range, Known> known;
   std::map<Range, std::map<uint64_t, Copies>> copies;
@@ -251,6 +252,7 @@ wire::MusterReply Muster::answer(const wire::Muster& question) {
   *reply.mutable_peer() = to_wire(context_.self);
   note_highest_era();
   reply.set_highest_era(highest_era_);
+  reply.set_horizon(std::max(replicas_.horizon().noted(), context_.rpc.shared_clock().now()).count());
   if (question.from() == 0 && question.wants_addresses()) {
     for (const Address address : addresses_to_knock_at(context_)) {
       reply.add_addresses(address.packed());
@@ -350,6 +352,7 @@ Task<> Muster::ask(transport::Contact contact, Round* round) {
     std::ranges::transform(reply->addresses(), std::inserter(round->remembered, round->remembered.end()),
                            &Address::unpack);
     round->highest_era = std::max(round->highest_era, static_cast<Era>(reply->highest_era()));
+    round->horizon = std::max(round->horizon, Duration(reply->horizon()));
     context_.network_clock.hear(reply->network_clock());
     round->highest_root = std::max(round->highest_root, reply->highest_root());
     Round::Report& report = round->reports[peer.id];
@@ -464,6 +467,7 @@ Task<Muster::Findings> Muster::ask_for_unserved(Round* round) {
   findings.root = round->highest_root + 1 + context_.runtime.random.below(kRootsToDrawFrom);
   std::ranges::copy(round->absent | std::views::keys, std::back_inserter(findings.absent));
   findings.highest_era = round->highest_era;
+  findings.horizon = round->horizon;
   findings.known = round->known;
   findings.copies = round->copies;
   co_return findings;

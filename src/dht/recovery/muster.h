@@ -51,6 +51,8 @@ class Muster {
     uint64_t root = 0;
     // Of any range that any of them has ever heard of. What they store may carry versions of that era.
     Era highest_era = 0;
+    // None of them has promised a lease beyond it, or knows of a later telling.
+    Duration horizon{};
     // The parts of the ring of which none of them is the first holder, with a lease that proves a quorum.
     std::vector<Range> unserved;
     // Of those parts, each under the first key that it was found for. They are from before `known` was asked for.

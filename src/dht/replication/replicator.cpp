@@ -301,6 +301,10 @@ void Replicator::flush() {
   for (const std::shared_ptr<Round>& round : rounds) {
     replicas_.containing(round->config.range.first)->note_batch(round->config.epoch, round->entries, context_.now());
     round->holders_waiting = round->config.holder_count();
+    if (!context_.fences.is_told(round->config.times.fence)) {
+      ++round->holders_waiting;
+      tasks_.spawn(await_fence(round));
+    }
     for (const Member& member : round->config.members) {
       if (member.holds() && member.peer != context_.self) {
         Message& message = messages.try_emplace(member.peer.incarnation, member.peer).first->second;
@@ -321,6 +325,10 @@ void Replicator::flush() {
     tasks_.spawn(pass_on(std::move(*message), race));
   }
   tasks_.spawn(sync(std::move(rounds), std::exchange(awaiting_sync_, {}), race));
+}
+
+Task<> Replicator::await_fence(std::shared_ptr<Round> round) {
+  round->count_holder(co_await context_.fences.await(round->config.times.fence, context_.now() + kForwardTimeout));
 }
 
 Task<> Replicator::sync(Rounds rounds, std::vector<Promise<bool>> followers, std::shared_ptr<Race> race) {

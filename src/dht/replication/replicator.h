@@ -15,7 +15,8 @@
 namespace mosaic::dht {
 
 // The holders' side of writes. The first holder stores a write and passes it to every other holder, and it is saved
-// once all have synced it, each having stored it while in the same epoch. Passing on and syncing happen in shared
+// once all have synced it, each having stored it while in the same epoch, and the juries have been told the range's
+// fence. Passing on and syncing happen in shared
 // flushes, which are spaced out under load because syncs and wake-ups are what disturb searches.
 class Replicator {
  public:
@@ -64,6 +65,7 @@ class Replicator {
   void schedule_flush(Haste haste);
   void flush();
   Task<> sync(Rounds rounds, std::vector<Promise<bool>> followers, std::shared_ptr<Race> race);
+  Task<> await_fence(std::shared_ptr<Round> round);
   Task<> pass_on(Message message, std::shared_ptr<Race> race);
 
   Context& context_;

@@ -109,20 +109,17 @@ Task<Outcome<SearchAnswer>> Searcher::search(Query query) {
       .options = query.options, .deadline = deadline, .client_share = query.client_share, .proof = query.proof.get()};
   Outcome<SearchAnswer> answer = co_await search_all(&query, &attempt, std::move(ticket));
   stopwatch.note("compared");
-  if (const Time last_moment = deadline - kTimeToAnswer; !co_await query.proof->holds(last_moment)) {
-    if (runtime_.clock.now() >= last_moment || admission_.is_shedding()) {
+  // Results rest on confirmed records, so a lookup that may be old can only have missed some.
+  if (const size_t doubts = co_await query.proof->doubts(deadline - kTimeToAnswer); doubts > 0 && answer) {
+    if (doubts >= answer->words.answered) {
       co_return Failure{.kind = Failure::Kind::busy,
                         .message =
                             "too few peers answered in time to show that the results are current; try again, or "
                             "allow a longer deadline"};
     }
-    dht::Ticket second = co_await admission_.admit_search(deadline, query.client_share);
-    if (!second) {
-      co_return refusal(second);
-    }
-    attempt.proof = nullptr;
+    answer->words.answered -= doubts;
+    answer->words.failed += doubts;
     attempt.leftovers.clear();
-    answer = co_await search_all(&query, &attempt, std::move(second));
   }
   stopwatch.note("answered");
   for (Leftovers& leftovers : attempt.leftovers) {

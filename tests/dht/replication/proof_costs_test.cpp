@@ -1,4 +1,4 @@
-// Proofs take one far round trip, whatever happens to a datagram or a keeper.
+// Proofs take one far round trip, whatever happens to a datagram or a juror.
 #include "tests/dht/replication/searched_network.h"
 
 namespace mosaic::dht::testing {
@@ -15,11 +15,18 @@ TEST(ProofCosts, ALostDatagramCostsNoSecondFarRoundTrip) {
   EXPECT_LE(lossy.fell_back, 1);
 }
 
-TEST(ProofCosts, HardlyASearchFallsBackWhenAKeeperDiesSlowsOrMoves) {
+TEST(ProofCosts, NoSearchIsConfirmedWithoutLabels) {
+  SearchedNetwork network({.peers = 48, .has_labels = false});
+  const SearchedNetwork::Spell calm = network.search_for(20s, kSearchesPerSecond);
+  EXPECT_EQ(calm.failed, 0);
+  EXPECT_EQ(calm.fell_back, 0);
+}
+
+TEST(ProofCosts, HardlyASearchFallsBackWhenAJurorDiesSlowsOrMoves) {
   const std::vector<std::function<void(SearchedNetwork&)>> faults = {
-      [](SearchedNetwork& network) { network.keeper(0).kill(); },
-      [](SearchedNetwork& network) { network.keeper(1).host.line().set_quality({.delay = 125ms}); },
-      [](SearchedNetwork& network) { network.move_away_from(network.keeper(1)); }};
+      [](SearchedNetwork& network) { network.juror(0).kill(); },
+      [](SearchedNetwork& network) { network.juror(kPanels).host.line().set_quality({.delay = 125ms}); },
+      [](SearchedNetwork& network) { network.move_away_from(network.juror(kPanels)); }};
   for (const auto& strike : faults) {
     SearchedNetwork network({.peers = 96});
     const SearchedNetwork::Spell calm = network.search_for(6s, kSearchesPerSecond);
@@ -31,7 +38,7 @@ TEST(ProofCosts, HardlyASearchFallsBackWhenAKeeperDiesSlowsOrMoves) {
   }
 }
 
-TEST(ProofCosts, PollsTakeAboutOneDatagramOfAPeersSecond) {
+TEST(ProofCosts, AnIdleNetworkPaysNothing) {
   TestNetwork network(48);
   const auto idle_datagrams = [&] {
     network.world.run_for(30s);
@@ -41,10 +48,11 @@ TEST(ProofCosts, PollsTakeAboutOneDatagramOfAPeersSecond) {
   };
   const double without = idle_datagrams();
   for (const TestPeer& peer : network.peers) {
-    peer.dht().reads().serve(ServiceId{1},
-                             {.answer = [](Key, std::string_view, std::string&) {}, .must_be_confirmed = true});
+    peer.dht().reads().serve(
+        ServiceId{1},
+        {.answer = [](Key, std::string_view, std::string&) {}, .must_be_confirmed = true, .may_be_proven = true});
   }
-  EXPECT_NEAR(idle_datagrams() - without, 1, 0.3);
+  EXPECT_NEAR(idle_datagrams() - without, 0, 0.1);
 }
 
 }  // namespace

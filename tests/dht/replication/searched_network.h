@@ -1,8 +1,9 @@
 // Bare DHT peers across regions, under reads that have the shape of searches.
 #pragma once
 
+#include "dht/directory/directory.h"
+#include "dht/juries/jury.h"
 #include "dht/reads/read_proof.h"
-#include "dht/reads/timekeeping.h"
 #include "runtime/hash.h"
 #include "tests/dht/replication/test_network.h"
 
@@ -16,6 +17,7 @@ class SearchedNetwork {
     size_t regions = 3;
     uint64_t seed = 1;
     bool always_confirm = false;
+    bool has_labels = true;
     // As a search does. Without it, the waits are those of the proof.
     bool confirms_records = true;
   };
@@ -51,7 +53,7 @@ class SearchedNetwork {
   TestPeer& add() {
     const size_t machine = peers.size() % shape_.machines;
     Options options{.machine = std::to_string(machine),
-                    .region = std::to_string(machine % shape_.regions),
+                    .region = shape_.has_labels ? std::to_string(machine % shape_.regions) : "",
                     .founding_peers = peers.empty() ? shape_.peers : 0,
                     .always_confirm = shape_.always_confirm};
     if (!peers.empty()) {
@@ -82,11 +84,8 @@ class SearchedNetwork {
     const auto address_of = [](const TestPeer& peer) { return peer.host.address(); };
     return **spared_.insert(&*std::ranges::find(peers, run.address, address_of)).first;
   }
-  TestPeer& keeper(size_t which) { return victim(Timekeeping::keeper(any_peer().dht().directory(), which).value()); }
-
-  TestPeer& upper_relay() {
-    const Directory& directory = any_peer().dht().directory();
-    return victim(Timekeeping::relays(directory, 1).back());
+  TestPeer& juror(Jury jury) {
+    return victim(any_peer().dht().directory().route(key_of_jury(jury)).value().holders.front());
   }
 
   // Its ranges move to others, as they do when it leaves.
@@ -171,9 +170,7 @@ class SearchedNetwork {
     Reads& reads = asker->dht().reads();
     ReadProof proof(reads);
     bool is_complete = co_await read_both_rounds(&reads, deadline, &proof);
-    if (!co_await proof.holds(deadline)) {
-      is_complete = co_await read_both_rounds(&reads, deadline, nullptr);
-    }
+    is_complete &= co_await proof.doubts(deadline) == 0;
     spell->waits.push_back(is_complete ? world.now() - began : kTimeLimit);
     spell->failed += is_complete ? 0 : 1;
   }

@@ -12,6 +12,8 @@
 #include "dht/directory/peer_table.h"
 #include "dht/flow/admission.h"
 #include "dht/gossip/gossip.h"
+#include "dht/juries/fences.h"
+#include "dht/juries/juror.h"
 #include "dht/reads/reads.h"
 #include "dht/routing.pb.h"
 #include "runtime/simulated/world.h"
@@ -36,7 +38,7 @@ struct PeerSetup {
   bool always_confirm = false;
 };
 
-struct RoutingPeer : ReplicaView {
+struct RoutingPeer : ReplicaView, JurySeats {
   RoutingPeer(simulated::Host& host, const PeerSetup& setup)
       : clock(host.clock()),
         rpc(host.runtime(), {}, host.address()),
@@ -46,7 +48,9 @@ struct RoutingPeer : ReplicaView {
                   setup.client_only),
         admission(host.runtime(), rpc),
         reads(host.runtime(), rpc, directory, *this,
-              {.client_only = setup.client_only, .always_confirm = setup.always_confirm}) {
+              {.client_only = setup.client_only, .always_confirm = setup.always_confirm}),
+        juror(rpc, *this),
+        fences(host.runtime(), rpc, directory) {
     reads.serve(kEcho, {.answer = [this, &host](Key /*key*/, std::string_view question, std::string& out) {
                   host.clock().spend(read_cost);
                   out += question;
@@ -69,9 +73,11 @@ struct RoutingPeer : ReplicaView {
     return confirmed.future();
   }
   std::optional<Duration> time_to_confirm() const override { return std::nullopt; }
-  std::optional<Time> leased_at(Key key) const override {
-    return can_answer(key) ? std::optional(clock.now() - lease_age) : std::nullopt;
+  std::optional<Duration> lease_end(Key key) const override {
+    return can_answer(key) ? std::optional(end_of_lease) : std::nullopt;
   }
+  std::optional<Seat> seat_at(Key key) const override { return seats ? seats(key) : std::nullopt; }
+  Task<bool> remember(Duration /*time*/) override { co_return true; }
   uint32_t admissions() const override { return times_admitted; }
   void count_read(Key /*key*/) override { ++reads_counted; }
   uint64_t bytes_sent() const {
@@ -87,16 +93,19 @@ struct RoutingPeer : ReplicaView {
   std::vector<Range> held;
   Duration read_cost{};
   // It has no voters, and believes in its lease whatever they would say.
-  Duration lease_age = 1s;
+  Duration end_of_lease = 24h;
   bool is_dropped = false;
   uint32_t times_admitted = 0;
   size_t confirmations = 0;
+  std::function<std::optional<Seat>(Key)> seats;
   Clock& clock;
   transport::Rpc rpc;
   Gossip gossip;
   Directory directory;
   Admission admission;
   Reads reads;
+  Juror juror;
+  Fences fences;
 };
 
 class RoutingNetwork {

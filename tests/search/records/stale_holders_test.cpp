@@ -107,7 +107,7 @@ TEST_F(StaleHolder, EndsNoOldImageThatItLacksWhenItBacksOutOfAReplacement) {
   }
   world.run_for(1s);
   // At first it can only read and write, and so hears nothing of its successor.
-  static constexpr std::array kMethods = {dht::method::kWrite, dht::kReadMethod, dht::kTellTimeMethod};
+  static constexpr std::array kMethods = {dht::method::kWrite, dht::kReadMethod, dht::kHearMethod};
   world.fabric().set_filter([this](Address from, Address to, std::string_view datagram) {
     const auto frame = ByteReader(cipher.open(datagram).value().text).read<transport::Frame>();
     const bool is_its_request =

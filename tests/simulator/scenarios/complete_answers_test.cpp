@@ -99,7 +99,7 @@ TEST_F(CompleteAnswers, HundredsOfCopiesAreReadInTimeFromAcrossTheWorld) {
   simulation.world.fabric().set_links([](Address, Address) { return simulated::Link{.delay = 125ms}; });
   simulation.run_for(20s);
   EXPECT_FALSE(ask({.descriptors = original}).partial());
-  expect_open_bug("crowd-takes-a-confirmed-search-too-long", !ask({.descriptors = picture}).partial());
+  EXPECT_FALSE(ask({.descriptors = picture}).partial());
 }
 
 TEST_F(CompleteAnswers, AreGivenAmongOverFifteenHundredCopies) {

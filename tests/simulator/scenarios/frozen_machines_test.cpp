@@ -130,7 +130,7 @@ class FrozenMachines : public ::testing::TestWithParam<Layout> {
 
 INSTANTIATE_TEST_SUITE_P(Layouts, FrozenMachines,
                          ::testing::Values(Layout{5, 5, 1, 1}, Layout{12, 3, 1, 1}, Layout{24, 6, 1, 1},
-                                           Layout{24, 12, 1, 3}, Layout{24, 24, 3, 0}),
+                                           Layout{24, 12, 1, 3}, Layout{24, 24, 3, 0}, Layout{24, 24, 3, 6}),
                          ::testing::PrintToStringParamName());
 
 TEST_P(FrozenMachines, ThatHearOnlyEachOtherGiveNoOldAnswer) { search_after_a_freeze(/*heals=*/false); }
@@ -182,7 +182,7 @@ TEST(AHandoverAcrossRegions, CostsNoSecondFarClockWhileItsNewsSpreads) {
                     [](uint32_t, const storage::Nearest* hits) { EXPECT_NE(hits, nullptr); });
     lookups->add({.word = index::kFirstWord});
     simulation.world.run(session.finish());
-    EXPECT_TRUE(simulation.world.run(proof.holds(began + 2s)));
+    EXPECT_EQ(simulation.world.run(proof.doubts(began + 2s)), 0);
     return asker->host.clock().now() - began;
   };
   const auto time_of_search = [&](Peer* asker) {
@@ -242,7 +242,7 @@ TEST(AHandoverAcrossRegions, CostsAProofFromBeforeItsNewsASecondFarClock) {
                     [](uint32_t, const storage::Nearest* hits) { EXPECT_NE(hits, nullptr); });
     lookups->add({.word = word});
     simulation.world.run(session.finish());
-    EXPECT_TRUE(simulation.world.run(proof.holds(began + 2s)));
+    EXPECT_EQ(simulation.world.run(proof.doubts(began + 2s)), 0);
     return asker.host.clock().now() - began;
   };
   for (int i = 0; i < 20; ++i) {
@@ -279,7 +279,7 @@ bool freeze_after_a_rumour(uint64_t seed) {
   const dht::Directory* misled = nullptr;
   const auto is_misled = [&](Address address) {
     misled = &cluster.peer_at(address)->node->dht().directory();
-    return misled->peers().machine_count() < Freeze::kMostMachines;
+    return misled->peers().machine_count() < 3;
   };
   if (!simulation.world.run_until([&] { return std::ranges::any_of(others, is_misled); }, 30s)) {
     return false;
