@@ -48,7 +48,8 @@ def distant_network(program: Path, options: argparse.Namespace) -> Iterator[Netw
     if options.near_ms or options.far_ms:
         distance["LD_PRELOAD"] = str(DISTANCE_LIBRARY.resolve(strict=True))
         distance["MOSAIC_DISTANCE"] = f"{port} {options.regions} {1000 * options.near_ms} {1000 * options.far_ms}"
-    labels = ["--base-port", port, "--machines", options.machines or options.peers, "--regions", options.regions]
+    labels = ["--base-port", port, "--machines", options.machines or options.peers]
+    labels += [] if options.unlabelled else ["--regions", options.regions]
     peer_options = ["--impair-loss", options.loss] * bool(options.loss) + ["--no-adapt"] * (not options.adapt)
     with (
         patch.object(local_network, "PROGRAM", program),
@@ -123,6 +124,7 @@ def main() -> None:
     parser.add_argument("--peers", type=int, default=120)
     parser.add_argument("--machines", type=int, default=0, help="a multiple of the regions; by default one a peer")
     parser.add_argument("--regions", type=int, default=3)
+    parser.add_argument("--unlabelled", action="store_true", help="the peers are not told their regions")
     parser.add_argument("--far-ms", type=int, default=150, help="the round trip between regions")
     parser.add_argument("--near-ms", type=int, default=20, help="the shortest inside one; others are up to half longer")
     parser.add_argument("--loss", type=float, default=0, help="percent of the datagrams")
