@@ -69,7 +69,7 @@ inline accept() {
 inline decide() {
   decided_at = decided_at + (newest == DROPPING && BROKEN != DROPS_PASS_EARLIER_EPOCHS -> LEASE : 0);
   RAISE(decided_at, latest_vote);
-  RAISE(decided_at, (COUNT(unrestarted) >= MAJORITY -> 0 : latest_horizon));
+  RAISE(decided_at, (COUNT(unrestarted) >= MAJORITY -> 0 : latest_horizon - (newest == DROPPING -> 0 : LEASE)));
   named[1] = (newest == 0 -> voters[1] : named[1]);
   newest++; accepted_by = 0; unrestarted = 0; latest_vote = 0; latest_horizon = 0
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "dht/timing.h"
 #include "runtime/bytes.h"
 
 namespace mosaic::dht {
@@ -29,11 +30,19 @@ void Horizon::keep_ahead() {
 }
 
 Task<bool> Horizon::reach(Duration time) {
-  if (time > synced_) {
+  if (time + kLease > synced_) {
     time_.hear(time);
     co_await move_on();
   }
-  co_return time <= synced_;
+  co_return time + kLease <= synced_ && !is_stopped_;
+}
+
+void Horizon::stop() {
+  if (!std::exchange(is_stopped_, true) && noted_ > 0s) {
+    noted_ = std::max(of_earlier_runs_, std::min(noted_, time_.now() + kLease));
+    synced_ = std::min(synced_, noted_);
+    store_.put_note(kNote, bytes_of(int64_t{noted_.count()}));
+  }
 }
 
 Task<> Horizon::move_on() {
@@ -43,7 +52,7 @@ Task<> Horizon::move_on() {
   const Duration wanted = noted_ = std::max(noted_, time_.now() + kAhead);
   store_.put_note(kNote, bytes_of(int64_t{wanted.count()}));
   if (co_await store_.sync()) {
-    synced_ = std::max(synced_, wanted);
+    synced_ = std::max(synced_, std::min(wanted, noted_));
   } else {
     retry_at_ = clock_.now() + kPauseAfterFailure;
   }

@@ -5,8 +5,9 @@
 
 namespace mosaic::dht {
 
-// A time on this peer's disk, by the SharedClock, beyond which it promises no lease's end and takes no telling. A later
-// run has forgotten those, and votes with the horizon in their place. See tests/models/dating.pml.
+// A time on this peer's disk, by the SharedClock, beyond which it promises no lease's end. Nor does it take a telling
+// within kLease of it. A later run has forgotten those, and votes with the horizon in their place. See
+// tests/models/dating.pml.
 class Horizon {
  public:
   Horizon(const Clock& clock, Store& store, transport::SharedClock& time);
@@ -23,8 +24,8 @@ class Horizon {
   void keep_ahead();
   // Whether it has reached the time, after one sync at most.
   Task<bool> reach(Duration time);
-  // The store is closed, and takes no more notes.
-  void stop() { is_stopped_ = true; }
+  // Call it before the store is closed. It goes back to what this run has used, so that a clean restart causes no leap.
+  void stop();
 
  private:
   Task<> move_on();

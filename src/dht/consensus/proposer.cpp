@@ -75,7 +75,7 @@ Config::Times times_after(const Config& current, const std::vector<wire::Vote>& 
   }
   // A horizon makes the time leap, so it counts only if a majority may have promised what no other vote remembers.
   if (unrestarted + current.majority() <= current.voter_count()) {
-    times.decided_at = std::max(times.decided_at, latest_horizon);
+    times.decided_at = std::max(times.decided_at, latest_horizon - (ends_a_lease ? 0s : kLease));
   }
   times.fence = ends_a_lease ? times.decided_at : current.times.fence;
   return times;

@@ -435,6 +435,9 @@ Duration Replicas::end_of_promise(Time heard) {
   return std::min(context_.rpc.shared_clock().at(heard) + kLease, horizon_.synced());
 }
 
+// A peer without a seat is no juror, and its folder must stay as new as it is.
+Task<bool> Replicas::remember(Duration time) { co_return replicas_.empty() || co_await horizon_.reach(time); }
+
 std::optional<JurySeats::Seat> Replicas::seat_at(Key key) const {
   const Replica* replica = containing(key);
   if (replica == nullptr || replica->outdated()) {

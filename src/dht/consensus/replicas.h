@@ -78,7 +78,7 @@ class Replicas : public ReplicaView, public JurySeats {
   uint32_t admissions() const override { return admissions_; }
   void count_read(Key key) override;
   std::optional<Seat> seat_at(Key key) const override;
-  Task<bool> remember(Duration time) override { return horizon_.reach(replicas_.empty() ? 0s : time); }
+  Task<bool> remember(Duration time) override;
 
  private:
   std::vector<const Replica*> overlapping(Range range) const;

@@ -130,7 +130,7 @@ TEST_F(JuryRules, AfterARestartOfAllAVoteStillStatesWhatWasTold) {
   ASSERT_TRUE(is_told(1h));
   restart_everybody();
   ASSERT_LT(now(), 1h);
-  EXPECT_GE(Duration(propose(proposal(current, 1, config(2, kAsWitness))).time()), 1h);
+  EXPECT_GE(Duration(propose(proposal(current, 1, config(2, kAsWitness))).time()), 1h + kLease);
 }
 
 TEST_F(JuryRules, AndWhatWasPromisedJustAfterALeapOfTheTime) {
@@ -160,7 +160,8 @@ TEST_F(JuryRules, AHoldersEndIsTheLatestThatAMajorityHasStated) {
 TEST_F(JuryRules, AnEpochsTimeIsTheLatestVotesAndAHorizonCountsOnlyIfAMajorityMayHaveForgotten) {
   const Config current = config(1, 0);
   EXPECT_EQ(times_after(current, votes(current, 4, 2), false).decided_at, 103s);
-  EXPECT_EQ(times_after(current, votes(current, 3, 3), false).decided_at, 705s);
+  EXPECT_EQ(times_after(current, votes(current, 3, 3), false).decided_at, 705s - kLease);
+  EXPECT_EQ(times_after(current, votes(current, 3, 3), true).fence, 705s);
 }
 
 TEST_F(JuryRules, ADropsFenceIsALeaseAfterThePresentEpochAtLeastAndLaterEpochsKeepIt) {
