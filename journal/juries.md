@@ -1,6 +1,6 @@
 # Juries: reads that are current whichever clocks stop
 
-**This is built, but not merged.** The code is [one patch](experiments/juries/juries.diff) against 361ac771, and [its state](#the-state-of-the-patch) is below. The product still has keepers.
+
 
 ## The problem
 
