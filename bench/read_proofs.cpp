@@ -40,7 +40,6 @@ int run(int argc, char** argv) {
   app.add_option("--peers", shape.peers)->capture_default_str();
   app.add_option("--machines", shape.machines)->capture_default_str();
   app.add_option("--regions", shape.regions, "150 ms apart, with 20 to 30 ms inside each")->capture_default_str();
-  app.add_flag("--always-confirm", shape.always_confirm);
   app.add_flag("!--unlabelled", shape.has_labels, "The peers are not told their regions");
   app.add_option("--seed", shape.seed)->capture_default_str();
   app.add_option("--rate", searches_per_second, "Searches a second, over all peers")->capture_default_str();

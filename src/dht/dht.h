@@ -41,8 +41,6 @@ struct Options {
   bool counts_absences = true;
   // Lifts the floor of the ranges in which this run has a seat. See Config::needs_two_machines.
   bool allow_one_machine = false;
-  // See ReadOptions.
-  bool always_confirm = false;
   // This peer's fair share of the load, relative to an ordinary peer's.
   double capacity = 1;
   // Whether ranges move from busy peers to idle ones, and hot ranges gain holders.

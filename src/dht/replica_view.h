@@ -21,8 +21,6 @@ class ReplicaView {
   // `can_answer` trusts this peer's clock, which stands still in some frozen machines. This gives, in order, the keys
   // for which it then covers every write that was acknowledged before this call, whatever the clock did.
   virtual Future<std::vector<Key>> confirm(std::vector<Key> keys) = 0;
-  // About how long that takes for this peer's ranges. Nothing if it serves none.
-  virtual std::optional<Duration> time_to_confirm() const = 0;
   // Nothing unless it `can_answer`. No write is saved without this holder until that time has been told to the juries.
   virtual std::optional<Duration> lease_end(Key key) const = 0;
   // How often this run has been admitted as a holder. While it stays the same, no range was lost and got back.

@@ -1,6 +1,7 @@
 #include "search/node.h"
 
 #include "dht/directory/directory.h"
+#include "dht/juries/hearings.h"
 #include "search/forks/hand_in.h"
 #include "search/guests/deputy.h"
 #include "search/guests/guest_guard.h"
@@ -52,6 +53,10 @@ struct Node::Parts {
     repair_marks.also_mend_while([this](dht::Range keys) { return notices.is_awaited(keys); });
     notices.on_notice([this] { recovery_repair.watch(); });
     dht.reads().withhold(kNoteService, [this](dht::Key key) { return repair_marks.awaits_hand_in(key); });
+    // A client makes few searches.
+    if (!options.dht.client_only) {
+      dht.reads().hearings().warm_up();
+    }
     sweeping.spawn(sweep_leftovers(&runtime.clock, &dht, &store, &index));
   }
 

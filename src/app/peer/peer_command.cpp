@@ -226,8 +226,6 @@ void add_tuning_options(CLI::App& command, PeerSettings& settings) {
     command.add_flag_callback(
         name, [features] { std::ranges::for_each(features, [](bool* on) { *on = false; }); }, help);
   };
-  command.add_flag("--always-confirm", settings.node.dht.always_confirm,
-                   "Slower searches, whose holders each ask their voters in place of the juries");
   command
       .add_option("--split-at", index.split_at,
                   "List length at which a word splits (default: suits the network's size)")

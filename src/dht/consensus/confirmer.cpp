@@ -108,19 +108,6 @@ std::vector<const Member*> Confirmer::quickest_first(const Config& config, const
   return voters;
 }
 
-std::optional<Duration> Confirmer::usual_time() const {
-  std::optional<Duration> longest;
-  for (const auto& [first, replica] : std::as_const(replicas_).all()) {
-    if (replica.is_whole()) {
-      const std::vector<const Member*> voters = quickest_first(replica.config(), {});
-      for (size_t i = 0; i < voters.size() && i + 1 < replica.config().majority(); ++i) {
-        longest = std::max(longest, context_.rpc.round_trip(voters[i]->peer.address));
-      }
-    }
-  }
-  return longest;
-}
-
 Duration Confirmer::ask(Round& round, bool is_repeat) {
   std::map<Key, const Replica*> open;
   for (const Waiter& waiter : round.waiters) {

@@ -21,8 +21,6 @@ class Confirmer {
 
   // See ReplicaView::confirm. It gives up after about a second, or when the lease ends.
   Future<std::vector<Key>> confirm(std::vector<Key> keys);
-  // See ReplicaView::time_to_confirm.
-  std::optional<Duration> usual_time() const;
   // The questions that were waiting for the range to settle begin again at once.
   void epoch_changed(Range range);
 

@@ -72,7 +72,6 @@ class Replicas : public ReplicaView, public JurySeats {
 
   bool can_answer(Key key) const override;
   Future<std::vector<Key>> confirm(std::vector<Key> keys) override { return confirmer_.confirm(std::move(keys)); }
-  std::optional<Duration> time_to_confirm() const override { return confirmer_.usual_time(); }
   bool is_long_unable(Key key) const override;
   std::optional<Duration> lease_end(Key key) const override;
   uint32_t admissions() const override { return admissions_; }

@@ -35,17 +35,15 @@ bool pay_for_recheck(transport::RetryAccount& account) {
 ReadProof::ReadProof(Reads& reads) : run_(std::make_shared<ProofRun>(*reads.context_)) {}
 ReadProof::~ReadProof() = default;
 
-Task<size_t> ReadProof::doubts(Time deadline) { return run_->doubts(deadline); }
+Task<std::vector<Key>> ReadProof::doubts(Time deadline) { return run_->doubts(deadline); }
 
 ProofRun::ProofRun(ReadContext& context) : context_(context), silence_(context.clock) {
   begin_stage();
   // Under overload the search may well be refused, and that must cost nothing.
-  if (takes_leases() && !context_.rpc.is_congested()) {
+  if (!context_.rpc.is_congested()) {
     begin_hearing();
   }
 }
-
-bool ProofRun::takes_leases() const { return !context_.options.always_confirm; }
 
 void ProofRun::begin_stage() { stages_.push_back({.handovers = context_.handovers.count()}); }
 
@@ -93,7 +91,8 @@ void ProofRun::review() {
   const SendTogether together(context_.network);
   const bool is_impatient = context_.clock.now() >= recheck_at_;
   bool awaits_any = false;
-  for (size_t index = 0; index < leased_.size(); ++index) {
+  // The last reads are those of the results, which are worth most if the account cannot pay for all.
+  for (size_t index = leased_.size(); index-- > 0;) {
     const Leased& leased = leased_[index];
     const bool may_be_heard = !stages_[leased.stage].is_over;
     if (!is_proven(leased)) {
@@ -117,7 +116,7 @@ void ProofRun::recheck(size_t index) {
   }
   leased.recheck = Leased::Recheck::asked;
   std::string question(bytes_of(leased.note.admissions));
-  question += bytes_of_all(std::span<const Key>(keys_).subspan(leased.first_key, leased.key_count));
+  question += bytes_of_all(keys_of(leased));
   const auto on_reply = [this, index](const std::optional<transport::Reply>& reply) {
     const bool passes = reply && reply->from == leased_[index].holder.incarnation && reply->body == kRecheckPassed;
     leased_[index].recheck = passes ? Leased::Recheck::passed : Leased::Recheck::failed;
@@ -139,7 +138,7 @@ void ProofRun::recheck(size_t index) {
   });
 }
 
-Task<size_t> ProofRun::doubts(Time deadline) {
+Task<std::vector<Key>> ProofRun::doubts(Time deadline) {
   const Promise<> settled = settled_.emplace(context_.clock);
   const Time now = context_.clock.now();
   recheck_at_ =
@@ -152,14 +151,16 @@ Task<size_t> ProofRun::doubts(Time deadline) {
     too_late.set(deadline, [settled] { settled.set(); });
     co_await settled.future();
   }
-  size_t doubts = 0;
+  std::vector<Key> doubts;
   for (const Leased& leased : leased_) {
-    doubts += is_proven(leased) ? 0 : leased.key_count;
+    if (!is_proven(leased)) {
+      std::ranges::copy(keys_of(leased), std::back_inserter(doubts));
+    }
   }
   ReadCounters& counters = context_.counters;
   ++counters.proofs;
-  counters.proofs_with_confirmations += !takes_leases() || !rechecks_.empty() ? 1 : 0;
-  counters.failed_proofs += doubts > 0 ? 1 : 0;
+  counters.proofs_with_confirmations += rechecks_.empty() ? 0 : 1;
+  counters.failed_proofs += doubts.empty() ? 0 : 1;
   co_return doubts;
 }
 

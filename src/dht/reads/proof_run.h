@@ -19,8 +19,6 @@ class ProofRun {
 
   explicit ProofRun(ReadContext& context);
 
-  // If not, reads must ask for confirmation.
-  bool takes_leases() const;
   // Call it for each read that is added.
   void expect_read_of(Key key);
   // The reads that leave next must see all that has happened until now.
@@ -30,7 +28,7 @@ class ProofRun {
   // `holder` has replied to a message of that stage, and its answers for the `keys` have been used.
   void take(StageNumber stage, const PeerInfo& holder, const LeaseNote& note, std::span<const Key> keys);
 
-  Task<size_t> doubts(Time deadline);
+  Task<std::vector<Key>> doubts(Time deadline);
 
  private:
   struct Stage {
@@ -57,6 +55,9 @@ class ProofRun {
   void begin_stage();
   void begin_hearing();
   Task<> hear(StageNumber stage);
+  std::span<const Key> keys_of(const Leased& leased) const {
+    return std::span(keys_).subspan(leased.first_key, leased.key_count);
+  }
   bool is_proven(const Leased& leased) const;
   // Rechecks what no hearing will prove in time, and ends the proof once nothing is awaited.
   void review();

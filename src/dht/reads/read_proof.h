@@ -1,7 +1,9 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
+#include "dht/key.h"
 #include "runtime/runtime.h"
 
 namespace mosaic::dht {
@@ -9,7 +11,7 @@ namespace mosaic::dht {
 class ProofRun;
 class Reads;
 
-// Spares one request's reads their confirmations, if their service `may_be_proven`. Holders answer at once and state
+// Spares one request's reads their confirmations. Holders answer at once and state
 // when their leases end, and this hears the juries, who know every end that a write has passed. No clock need have run.
 // See docs/proofs.md. It must not outlive the Reads.
 class ReadProof {
@@ -20,8 +22,8 @@ class ReadProof {
   ReadProof& operator=(const ReadProof&) = delete;
   ~ReadProof();
 
-  // Call it once, when the last read has ended. Returns how many answers may lack an acknowledged write.
-  Task<size_t> doubts(Time deadline);
+  // Call it once, when the last read has ended. Returns the keys whose answers may lack an acknowledged write.
+  Task<std::vector<Key>> doubts(Time deadline);
 
  private:
   friend class ReadSession;

@@ -33,18 +33,15 @@ constexpr size_t kUsualReads = 128;
 
 }  // namespace
 
-ReadContext::ReadContext(Runtime& runtime, transport::Rpc& rpc, Directory& directory, ReplicaView& replicas,
-                         ReadOptions options)
+ReadContext::ReadContext(Runtime& runtime, transport::Rpc& rpc, Directory& directory, ReplicaView& replicas)
     : clock(runtime.clock),
       network(runtime.network),
       rpc(rpc),
       directory(directory),
-      options(options),
       server(runtime.spare_cores, rpc, directory, replicas, counters),
       latency(runtime.clock, rpc, directory.self().region),
       choice(directory, latency, runtime.random),
-      hearings(runtime, rpc, directory),
-      replicas_(replicas) {}
+      hearings(runtime, rpc, directory) {}
 
 // The learned tail follows a rising load too slowly, and a hedge cannot help when all queues are long.
 Duration ReadContext::patience(const PeerInfo& holder) {
@@ -53,15 +50,6 @@ Duration ReadContext::patience(const PeerInfo& holder) {
 
 bool ReadContext::can_afford_haste() const {
   return !rpc.is_congested() && rpc.retries().balance() > transport::RetryAccount::kMostSaved / 4;
-}
-
-Duration ReadContext::time_to_confirm() {
-  constexpr Duration kUsual = 200ms;
-  if (const Time now = clock.now(); now >= time_to_confirm_until_) {
-    time_to_confirm_ = replicas_.time_to_confirm().value_or(kUsual);
-    time_to_confirm_until_ = now + 1s;
-  }
-  return time_to_confirm_;
 }
 
 ReadRun::ReadRun(ReadContext& context, Time deadline, ReadSession::AnswerHandler on_answer,
@@ -212,7 +200,7 @@ void ReadRun::on_timer() {
     }
     // Records are often asked for just before a lookup proves late.
     for (Attempt& attempt : attempts_) {
-      if (attempt.holder && !attempt.is_confirmed_apart && attempt.due != Time::max() && !silent_.empty()) {
+      if (attempt.holder && attempt.due != Time::max() && !silent_.empty()) {
         attempt.due = std::min(attempt.due, attempt.sent + patience_for(*attempt.holder));
       }
     }
@@ -318,19 +306,11 @@ void ReadRun::dispatch() {
   std::ranges::sort(order);
   std::ranges::transform(order, batch.begin(), [](uint64_t packed) { return static_cast<uint32_t>(packed); });
 
-  // A message is answered whole, and a read that may rest on a lease must not wait for voters with one that may not.
-  const auto shares_message = [&](size_t one, size_t other) {
-    const auto may_be_proven = [&](size_t place) {
-      return context_.server.may_be_proven(reads_[batch[place]].service);
-    };
-    return order[one] >> 40 == order[other] >> 40 && (!takes_leases() || may_be_proven(one) == may_be_proven(other));
-  };
-
   const uint32_t first_new = attempts_.size();
   std::vector<uint32_t> remote;
   remote.reserve(batch.size());
   for (size_t start = 0, end = 0; start < batch.size(); start = end) {
-    for (size_t bytes = 0; end < batch.size() && shares_message(start, end) && bytes < kMaxRequestBytes;) {
+    for (size_t bytes = 0; end < batch.size() && order[start] >> 40 == order[end] >> 40 && bytes < kMaxRequestBytes;) {
       bytes += kQuestionHeaderBytes + reads_[batch[end++]].question_size;
     }
     const uint32_t chosen = static_cast<uint32_t>(order[start] >> 40) - 1;
@@ -399,13 +379,8 @@ void ReadRun::repeat_late_attempts(std::vector<uint32_t>& to_send) {
 }
 
 void ReadRun::join_proof(std::span<Attempt> attempts) {
-  if (!takes_leases()) {
-    return;
-  }
-  const auto may_be_proven = [this](uint32_t read) { return context_.server.may_be_proven(reads_[read].service); };
   for (Attempt& attempt : attempts) {
-    attempt.is_confirmed_apart = !std::ranges::all_of(reads_of(attempt), may_be_proven);
-    if (attempt.holder && !attempt.is_confirmed_apart) {
+    if (proof_ && attempt.holder) {
       attempt.stage = proof_->prepare_to_ask();
     }
   }
@@ -488,11 +463,7 @@ void ReadRun::send_all(std::span<const uint32_t> attempts) {
   const auto holder_of = [this](uint32_t attempt) { return attempts_[attempt].holder.value_or(PeerInfo{}); };
   boost::container::flat_map<LatencyModel::RegionId, std::vector<uint32_t>> by_region;
   for (const uint32_t attempt : attempts) {
-    if (attempts_[attempt].is_confirmed_apart) {
-      send(attempt, patience_for(holder_of(attempt)) + context_.time_to_confirm(), false);
-    } else {
-      by_region[context_.latency.region_id(holder_of(attempt))].push_back(attempt);
-    }
+    by_region[context_.latency.region_id(holder_of(attempt))].push_back(attempt);
   }
   // Peers at one distance may fall on both sides of the border between two classes.
   for (auto& [region, alike] : by_region) {
@@ -542,20 +513,17 @@ void ReadRun::send(uint32_t index, Duration patience, bool in_volley) {
 
   const auto call = context_.calls.emplace(context_.calls.end());
   const auto on_reply = [&context = context_, weak = weak_from_this(), call, holder, sent, in_volley,
-                         for_voters =
-                             attempt.is_confirmed_apart ? std::optional(context_.time_to_confirm()) : std::nullopt,
                          index](const std::optional<transport::Reply>& reply) {
     if (reply) {
       const std::shared_ptr<ReadRun> run = weak.lock();
       // The wait in this peer's own socket says nothing of holders.
       const Duration took = context.clock.now() - sent - context.network.waited();
       const Volley* volley = run ? run->volley_awaiting(index) : nullptr;
-      const bool in_time =
-          in_volley ? volley != nullptr : took <= context.latency.patience(holder) + for_voters.value_or(0s);
+      const bool in_time = in_volley ? volley != nullptr : took <= context.latency.patience(holder);
       const bool has_declined = ReplyReader(reply->body).next().declines();
       context.latency.answered(holder, in_time && !has_declined, reply->queue_delay);
       // Only the first reply to a volley has not queued behind the others.
-      if (in_volley ? in_time && !volley->has_replies() : !for_voters) {
+      if (!in_volley || (in_time && !volley->has_replies())) {
         context.latency.measured(holder, took);
       }
       if (!in_time) {

@@ -22,20 +22,17 @@ namespace mosaic::dht {
 
 // What all of a peer's sessions share.
 struct ReadContext {
-  ReadContext(Runtime& runtime, transport::Rpc& rpc, Directory& directory, ReplicaView& replicas, ReadOptions options);
+  ReadContext(Runtime& runtime, transport::Rpc& rpc, Directory& directory, ReplicaView& replicas);
 
   // After how long a message to the holder is hedged.
   Duration patience(const PeerInfo& holder);
   // Whether to spend messages on saving a little time.
   bool can_afford_haste() const;
-  // About how long a holder waits for its voters.
-  Duration time_to_confirm();
 
   Clock& clock;
   Network& network;
   transport::Rpc& rpc;
   Directory& directory;
-  const ReadOptions options;
   ReadCounters counters;
   ReadServer server;
   LatencyModel latency;
@@ -47,11 +44,6 @@ struct ReadContext {
   // Kept between uses for their capacity.
   std::vector<HolderChoice::Wish> wishes;
   std::vector<ServiceQuestion> questions;
-
- private:
-  const ReplicaView& replicas_;
-  Duration time_to_confirm_{};
-  Time time_to_confirm_until_{};
 };
 
 // The state of one ReadSession.
@@ -109,8 +101,6 @@ class ReadRun : public std::enable_shared_from_this<ReadRun> {
     bool is_paid = false;
     // Only if its answers may rest on leases.
     std::optional<ProofRun::StageNumber> stage{};
-    // It waits for voters while others rest on leases, so its time says nothing of its holder's.
-    bool is_confirmed_apart = false;
   };
 
   ServiceQuestion question_of(const Read& read, const Attempt& attempt) const;
@@ -123,7 +113,6 @@ class ReadRun : public std::enable_shared_from_this<ReadRun> {
   bool is_hopeless(const Read& read) const;
   void note_unable(Read& read, PeerId holder) const;
   void end_if_hopeless(uint32_t read);
-  bool takes_leases() const { return proof_ && proof_->takes_leases(); }
   void dispatch();
   uint32_t open_attempt(std::optional<PeerInfo> holder, std::span<const uint32_t> reads);
   // A near holder that is late has probably only lost a datagram, so it is asked again beside a far one.

@@ -96,11 +96,6 @@ const ReadService* ReadServer::find(ServiceId id) const {
   return index < kServiceCount && services_[index].answer ? &services_[index] : nullptr;
 }
 
-bool ReadServer::may_be_proven(ServiceId id) const {
-  const ReadService* service = find(id);
-  return service != nullptr && service->may_be_proven;
-}
-
 void ReadServer::on_request(transport::Request request) {
   if (!parse_request(request.body, parsed_)) {
     return;

@@ -74,7 +74,6 @@ class ReadServer {
 
   void serve(ServiceId id, ReadService service);
   void withhold(ServiceId id, std::function<bool(Key)> is_withheld);
-  bool may_be_proven(ServiceId id) const;
   // Nothing if the questions need `answer_later`, for the voters' word or for a spare core.
   std::optional<std::string> answer_now(std::span<const ServiceQuestion> questions);
   // Takes the packed questions.

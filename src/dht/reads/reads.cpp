@@ -40,16 +40,11 @@ Task<> learn_route_from(ReadContext* context, PeerInfo holder, Key key, Time dea
 
 }  // namespace
 
-Reads::Reads(Runtime& runtime, transport::Rpc& rpc, Directory& directory, ReplicaView& replicas, ReadOptions options)
-    : context_(std::make_unique<ReadContext>(runtime, rpc, directory, replicas, options)) {}
+Reads::Reads(Runtime& runtime, transport::Rpc& rpc, Directory& directory, ReplicaView& replicas)
+    : context_(std::make_unique<ReadContext>(runtime, rpc, directory, replicas)) {}
 Reads::~Reads() = default;
 
-void Reads::serve(ServiceId id, ReadService service) {
-  if (service.may_be_proven && !context_->options.client_only) {
-    context_->hearings.warm_up();
-  }
-  context_->server.serve(id, std::move(service));
-}
+void Reads::serve(ServiceId id, ReadService service) { context_->server.serve(id, std::move(service)); }
 
 void Reads::note_handover(Key key) { context_->handovers.add(key); }
 

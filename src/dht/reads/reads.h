@@ -51,25 +51,15 @@ struct ReadService {
   // Optional. Counts an answered question as demand, and says whether it is a reason to move the range. A hedge repeats
   // a question that was counted elsewhere, and never comes here.
   std::function<bool(const Question&)> count{};
-  // Its answers must not rest on the holder's clock. The holder first asks the voters, which takes one more round trip.
+  // Its answers must not rest on the holder's clock. Unless the asker has a ReadProof, the holder first asks the
+  // voters, which takes one more round trip.
   bool must_be_confirmed = false;
-  // An asker's ReadProof may stand in for that. Leave it off wherever a doubtful answer is of no use.
-  bool may_be_proven = false;
 };
 
 struct HolderAnswer {
   PeerInfo holder;
   // Nothing if the holder was silent or does not serve the key.
   std::optional<std::string> answer;
-};
-
-struct ReadOptions {
-  // A client makes few searches, so it does not hear the juries beforehand.
-  bool client_only = false;
-  // This peer's searches then do not rest on the juries. It is off because they take three times the datagrams, and
-  // across regions four times as long, and no answer is more right for it. Turn it on only just after a `recover` that
-  // may have overruled living peers. See journal/juries.md.
-  bool always_confirm = false;
 };
 
 struct ReadCounters {
@@ -94,7 +84,7 @@ struct ReadCounters {
 
 class Reads {
  public:
-  Reads(Runtime& runtime, transport::Rpc& rpc, Directory& directory, ReplicaView& replicas, ReadOptions options = {});
+  Reads(Runtime& runtime, transport::Rpc& rpc, Directory& directory, ReplicaView& replicas);
   ~Reads();
 
   void serve(ServiceId id, ReadService service);

@@ -44,8 +44,7 @@ LookupService::LookupService(dht::Reads& reads, storage::DiskStore& store, const
        .prepare_aside = [this](std::span<const dht::Question> questions) { return prepare_aside(questions); },
        .time_for_each = kLookupTime,
        .count = [this](const dht::Question& question) { return count(question); },
-       .must_be_confirmed = true,
-       .may_be_proven = true});
+       .must_be_confirmed = true});
 }
 
 void LookupService::prepare(std::span<const dht::Question> questions) {

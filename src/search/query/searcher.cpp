@@ -69,6 +69,24 @@ uint64_t team_of(index::Word word, const dht::RouteTable& routes) {
   return team;
 }
 
+// A lookup that may be old can only have missed images, but such a record may be of one that has been removed.
+Outcome<SearchAnswer> without_doubts(Outcome<SearchAnswer> answer, const Query& query,
+                                     std::span<const dht::Key> doubts) {
+  const auto is_doubtful = [&](ImageId id) { return std::ranges::count(doubts, id.key) > 0; };
+  const ImageId* stored = std::get_if<ImageId>(&query.image);
+  if ((stored != nullptr && is_doubtful(*stored)) || (answer && doubts.size() >= answer->words.answered)) {
+    return Failure{.kind = Failure::Kind::busy,
+                   .message =
+                       "too few peers answered in time to show that the results are current; try again, or "
+                       "allow a longer deadline"};
+  }
+  if (answer) {
+    std::erase_if(answer->results, [&](const SearchResult& result) { return is_doubtful(result.record.id); });
+    answer->unverified += doubts.size();
+  }
+  return answer;
+}
+
 }  // namespace
 
 Searcher::Searcher(Runtime& runtime, dht::Admission& admission, const dht::Directory& directory, dht::Reads& reads,
@@ -109,16 +127,8 @@ Task<Outcome<SearchAnswer>> Searcher::search(Query query) {
       .options = query.options, .deadline = deadline, .client_share = query.client_share, .proof = query.proof.get()};
   Outcome<SearchAnswer> answer = co_await search_all(&query, &attempt, std::move(ticket));
   stopwatch.note("compared");
-  // Results rest on confirmed records, so a lookup that may be old can only have missed some.
-  if (const size_t doubts = co_await query.proof->doubts(deadline - kTimeToAnswer); doubts > 0 && answer) {
-    if (doubts >= answer->words.answered) {
-      co_return Failure{.kind = Failure::Kind::busy,
-                        .message =
-                            "too few peers answered in time to show that the results are current; try again, or "
-                            "allow a longer deadline"};
-    }
-    answer->words.answered -= doubts;
-    answer->words.failed += doubts;
+  if (const std::vector<dht::Key> doubts = co_await query.proof->doubts(deadline - kTimeToAnswer); !doubts.empty()) {
+    answer = without_doubts(std::move(answer), query, doubts);
     attempt.leftovers.clear();
   }
   stopwatch.note("answered");

@@ -18,7 +18,8 @@ class FrozenHolder : public ::testing::Test {
           return true;
         });
       };
-      peer.dht().reads().serve(kLeased, {.answer = answer, .must_be_confirmed = true, .may_be_proven = true});
+      peer.dht().reads().serve(kLeased, {.answer = answer, .must_be_confirmed = true});
+      peer.dht().reads().hearings().warm_up();
     }
     EXPECT_TRUE(network.put(holder, kKey, "old"));
     world.run_for(1min);
@@ -88,7 +89,7 @@ class FrozenHolder : public ::testing::Test {
     const Time deadline = holder.host.clock().now() + 2s;
     ReadProof proof(holder.dht().reads());
     EXPECT_EQ(co_await holder.dht().reads().read(kLeased, kKey, {}, deadline, &proof), "old");
-    *believes = co_await proof.doubts(deadline) == 0;
+    *believes = (co_await proof.doubts(deadline)).empty();
   }
 
   static constexpr Key kKey{uint64_t{0x1234} << 48};

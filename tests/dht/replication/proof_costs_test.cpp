@@ -7,7 +7,7 @@ namespace {
 constexpr double kSearchesPerSecond = 25;
 
 TEST(ProofCosts, ALostDatagramCostsNoSecondFarRoundTrip) {
-  SearchedNetwork network({.peers = 48, .confirms_records = false});
+  SearchedNetwork network({.peers = 48});
   network.search_for(10s, kSearchesPerSecond);
   network.set_loss(0.001);
   const SearchedNetwork::Spell lossy = network.search_for(40s, kSearchesPerSecond);
@@ -48,9 +48,7 @@ TEST(ProofCosts, AnIdleNetworkPaysNothing) {
   };
   const double without = idle_datagrams();
   for (const TestPeer& peer : network.peers) {
-    peer.dht().reads().serve(
-        ServiceId{1},
-        {.answer = [](Key, std::string_view, std::string&) {}, .must_be_confirmed = true, .may_be_proven = true});
+    peer.dht().reads().hearings().warm_up();
   }
   EXPECT_NEAR(idle_datagrams() - without, 0, 0.1);
 }

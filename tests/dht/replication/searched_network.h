@@ -2,6 +2,7 @@
 #pragma once
 
 #include "dht/directory/directory.h"
+#include "dht/juries/hearings.h"
 #include "dht/juries/jury.h"
 #include "dht/reads/read_proof.h"
 #include "runtime/hash.h"
@@ -16,10 +17,7 @@ class SearchedNetwork {
     size_t machines = 12;
     size_t regions = 3;
     uint64_t seed = 1;
-    bool always_confirm = false;
     bool has_labels = true;
-    // As a search does. Without it, the waits are those of the proof.
-    bool confirms_records = true;
   };
   struct Spell {
     Duration percentile(size_t percent) const { return waits.empty() ? 0s : waits[waits.size() * percent / 100]; }
@@ -54,8 +52,7 @@ class SearchedNetwork {
     const size_t machine = peers.size() % shape_.machines;
     Options options{.machine = std::to_string(machine),
                     .region = shape_.has_labels ? std::to_string(machine % shape_.regions) : "",
-                    .founding_peers = peers.empty() ? shape_.peers : 0,
-                    .always_confirm = shape_.always_confirm};
+                    .founding_peers = peers.empty() ? shape_.peers : 0};
     if (!peers.empty()) {
       options.contacts = {std::ranges::find_if(peers, is_running)->host.address()};
     }
@@ -65,9 +62,9 @@ class SearchedNetwork {
     for (const auto& [service, bytes] : {std::pair(kLookup, kLookupBytes), std::pair(kRecord, kRecordBytes)}) {
       peer.dht().reads().serve(service,
                                {.answer = [bytes](Key, std::string_view, std::string& out) { out.append(bytes, '.'); },
-                                .must_be_confirmed = true,
-                                .may_be_proven = service == kLookup || !shape_.confirms_records});
+                                .must_be_confirmed = true});
     }
+    peer.dht().reads().hearings().warm_up();
     return peer;
   }
 
@@ -170,7 +167,7 @@ class SearchedNetwork {
     Reads& reads = asker->dht().reads();
     ReadProof proof(reads);
     bool is_complete = co_await read_both_rounds(&reads, deadline, &proof);
-    is_complete &= co_await proof.doubts(deadline) == 0;
+    is_complete &= (co_await proof.doubts(deadline)).empty();
     spell->waits.push_back(is_complete ? world.now() - began : kTimeLimit);
     spell->failed += is_complete ? 0 : 1;
   }

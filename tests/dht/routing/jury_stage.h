@@ -30,9 +30,9 @@ struct JuryStage {
     return peers_from(kFirstJuror + (number * kVoters), count);
   }
 
-  explicit JuryStage(bool always_confirm = false) {
+  JuryStage() {
     for (size_t peer = 0; peer < kFirstJuror + (kBenches * kVoters); ++peer) {
-      network.add({.machine = static_cast<uint32_t>(peer), .always_confirm = always_confirm});
+      network.add({.machine = static_cast<uint32_t>(peer)});
       network[peer].seats = [this, peer](Key key) { return seat_of(peer, key); };
     }
     for (uint64_t quarter = 0; quarter < 3; ++quarter) {

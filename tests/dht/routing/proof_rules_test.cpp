@@ -1,6 +1,7 @@
 // Holders that believe in their leases whatever has happened, and an asker that must find out.
 #include <gtest/gtest.h>
 
+#include "dht/juries/hearings.h"
 #include "dht/reads/read_proof.h"
 #include "dht/routing_methods.h"
 #include "tests/dht/routing/jury_stage.h"
@@ -9,18 +10,15 @@ namespace mosaic::dht::testing {
 namespace {
 
 constexpr ServiceId kLeased{1};
-constexpr ServiceId kConfirmed{2};
 const Peers kAllHolders = peers_from(0, JuryStage::kHoldersOfKeys);
 const Peers kAllJurors = peers_from(JuryStage::kFirstJuror, JuryStage::kBenches* kVoters);
 
 struct Stage : JuryStage {
-  explicit Stage(bool always_confirm = false) : JuryStage(always_confirm) {
+  Stage() {
     for (const size_t holder : kAllHolders) {
-      for (const ServiceId service : {kLeased, kConfirmed}) {
-        network[holder].reads.serve(service, {.answer = [](Key, std::string_view, std::string&) {},
-                                              .must_be_confirmed = true,
-                                              .may_be_proven = service == kLeased});
-      }
+      network[holder].reads.serve(kLeased,
+                                  {.answer = [](Key, std::string_view, std::string&) {}, .must_be_confirmed = true});
+      network[holder].reads.hearings().warm_up();
     }
     world.run_for(5s);
   }
@@ -69,7 +67,7 @@ struct Stage : JuryStage {
     return answered == holders.size();
   }
 
-  size_t doubts(ReadProof& proof) { return world.run(proof.doubts(network.after(0, 2s))); }
+  size_t doubts(ReadProof& proof) { return world.run(proof.doubts(network.after(0, 2s))).size(); }
 
   size_t doubts_of(const Peers& holders) {
     ReadProof proof(network[0].reads);
@@ -120,30 +118,27 @@ TEST(ProofRules, ALeaseMustEndAfterTheTimeTold) {
   EXPECT_EQ(stage.confirmers(), Peers{3});
 }
 
-TEST(ProofRules, AnAskerThatAlwaysConfirmsHearsNobody) {
-  Stage stage(/*always_confirm=*/true);
+TEST(ProofRules, AReadWithoutAProofIsConfirmed) {
+  Stage stage;
+  stage.drop_behind_their_backs({0, 1, 2});
+  stage.world.fabric().heal();
   const uint64_t before = stage.datagrams_of(kHearMethod);
-  EXPECT_EQ(stage.doubts_of(kAllHolders), 0);
+  for (const size_t holder : kAllHolders) {
+    const auto answer =
+        stage.world.run(stage.network[0].reads.read(kLeased, Stage::key_of(holder), {}, stage.network.after(0, 100ms)));
+    EXPECT_EQ(answer.has_value(), holder > 2) << holder;
+  }
   EXPECT_EQ(stage.confirmers(), kAllHolders);
   EXPECT_EQ(stage.datagrams_of(kHearMethod), before);
 }
 
-TEST(ProofRules, OtherServicesAreConfirmedBesideAProof) {
+TEST(ProofRules, DoubtsNameTheKeysOfTheDroppedHolders) {
   Stage stage;
-  stage.drop_behind_their_backs(kAllHolders);
+  stage.drop_behind_their_backs({3});
+  stage.world.fabric().heal();
   ReadProof proof(stage.network[0].reads);
-  std::vector<ServiceId> answered;
-  const auto on_answer = [&](uint64_t tag, std::optional<std::string_view> answer) {
-    answered.insert(answered.end(), answer ? 1 : 0, static_cast<ServiceId>(tag));
-  };
-  ReadSession session(stage.network[0].reads, stage.network.after(0, 100ms), on_answer, &proof);
-  for (const size_t holder : kAllHolders) {
-    for (const ServiceId service : {kLeased, kConfirmed}) {
-      session.add(service, Stage::key_of(holder), {}, static_cast<uint64_t>(service));
-    }
-  }
-  stage.world.run(session.finish());
-  EXPECT_EQ(answered, std::vector(kAllHolders.size(), kLeased));
+  ASSERT_TRUE(stage.read(proof, kAllHolders));
+  EXPECT_EQ(stage.world.run(proof.doubts(stage.network.after(0, 2s))), std::vector{Stage::key_of(3)});
 }
 
 TEST(ProofRules, AReadThatFollowsAHandoverNeedsALaterHearing) {

@@ -35,7 +35,6 @@ struct PeerSetup {
   uint32_t region = 0;
   uint32_t machine = 0;
   bool client_only = false;
-  bool always_confirm = false;
 };
 
 struct RoutingPeer : ReplicaView, JurySeats {
@@ -47,8 +46,7 @@ struct RoutingPeer : ReplicaView, JurySeats {
                   {setup.id, rpc.self().incarnation, host.address(), setup.machine, setup.region}, setup.contacts,
                   setup.client_only),
         admission(host.runtime(), rpc),
-        reads(host.runtime(), rpc, directory, *this,
-              {.client_only = setup.client_only, .always_confirm = setup.always_confirm}),
+        reads(host.runtime(), rpc, directory, *this),
         juror(rpc, *this),
         fences(host.runtime(), rpc, directory) {
     reads.serve(kEcho, {.answer = [this, &host](Key /*key*/, std::string_view question, std::string& out) {
@@ -72,7 +70,6 @@ struct RoutingPeer : ReplicaView, JurySeats {
     }
     return confirmed.future();
   }
-  std::optional<Duration> time_to_confirm() const override { return std::nullopt; }
   std::optional<Duration> lease_end(Key key) const override {
     return can_answer(key) ? std::optional(end_of_lease) : std::nullopt;
   }

@@ -182,7 +182,7 @@ TEST(AHandoverAcrossRegions, CostsNoSecondFarClockWhileItsNewsSpreads) {
                     [](uint32_t, const storage::Nearest* hits) { EXPECT_NE(hits, nullptr); });
     lookups->add({.word = index::kFirstWord});
     simulation.world.run(session.finish());
-    EXPECT_EQ(simulation.world.run(proof.doubts(began + 2s)), 0);
+    EXPECT_EQ(simulation.world.run(proof.doubts(began + 2s)).size(), 0);
     return asker->host.clock().now() - began;
   };
   const auto time_of_search = [&](Peer* asker) {
@@ -242,7 +242,7 @@ TEST(AHandoverAcrossRegions, CostsAProofFromBeforeItsNewsASecondFarClock) {
                     [](uint32_t, const storage::Nearest* hits) { EXPECT_NE(hits, nullptr); });
     lookups->add({.word = word});
     simulation.world.run(session.finish());
-    EXPECT_EQ(simulation.world.run(proof.doubts(began + 2s)), 0);
+    EXPECT_EQ(simulation.world.run(proof.doubts(began + 2s)).size(), 0);
     return asker.host.clock().now() - began;
   };
   for (int i = 0; i < 20; ++i) {
