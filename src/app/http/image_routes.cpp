@@ -14,8 +14,6 @@ namespace {
 
 using Extra = search::RecordQuery::Extra;
 
-constexpr double kLeastScoreOfACopy = 0.5;
-
 // To four places, and never up to 1: only the identical image scores that.
 double shortened(double fraction) { return std::floor(fraction * 1e4) / 1e4; }
 
@@ -283,7 +281,7 @@ Reply search_images(Call call) {
   if (options.region && options.region->is_all_of_picture()) {
     options.region.reset();
   }
-  options.exclude_publisher = read_publisher(parameters, "exclude_publisher");
+  options.filter.excluded_publisher = read_publisher(parameters, "exclude_publisher");
   const auto id = parameters.parsed("id", "an image's 32 hexadecimal digits", search::ImageId::parse);
   if (parameters.failure()) {
     co_return *parameters.failure();
@@ -320,9 +318,9 @@ Reply find_copies(Call call) {
   search::Query query{.client_share = call.client_share};
   query.image = call.id;
   query.options.k = search::kMaxResults;
-  query.options.min_score = kLeastScoreOfACopy;
+  query.options.min_score = search::kLeastCopyScore;
   query.options.time_limit = call.time_limit;
-  query.options.exclude_publisher = only_mine == false ? std::optional(own) : std::nullopt;
+  query.options.filter.excluded_publisher = only_mine == false ? std::optional(own) : std::nullopt;
   Outcome<search::SearchAnswer> answer = co_await call.site.node.searcher().search(std::move(query));
   if (!answer) {
     co_return answer.failure();

@@ -12,6 +12,7 @@
 #include "runtime/clock.h"
 #include "runtime/stopwatch.h"
 #include "search/blocks.h"
+#include "search/records/listing_filter.h"
 #include "search/records/record.h"
 #include "vision/features.h"
 
@@ -39,8 +40,8 @@ struct SearchOptions {
   double min_score = 0;
   // Only the descriptors inside it count. The picture needs keypoints and a size.
   std::optional<Region> region;
-  // Leaves out this publisher's listings, and the images that have no others.
-  std::optional<PublisherId> exclude_publisher;
+  // Leaves out the listings that fail it, and the images that have no others. It applies before `k`.
+  ListingFilter filter{};
   // Left out likewise. The searcher fills it in.
   const Blocks* blocks = nullptr;
   // This too.
@@ -50,7 +51,7 @@ struct SearchOptions {
     if (blocks != nullptr) {
       blocks->apply_to(record);
     }
-    std::erase_if(record.listings, [this](const Listing& listing) { return listing.publisher == exclude_publisher; });
+    std::erase_if(record.listings, [this](const Listing& listing) { return !filter.passes(listing); });
   }
 };
 
@@ -64,6 +65,7 @@ struct Query {
   double client_share = 1;
 };
 
+inline constexpr double kLeastCopyScore = 0.5;
 // Of an image that is identical to a part of the query. No other copy scores as much, and it never rounds to 1.
 inline constexpr double kScoreOfIdenticalPart = 0.99945;
 // One photograph in six has an unrelated one that scores up to this. So a verdict of less is returned only if nothing

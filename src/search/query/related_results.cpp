@@ -70,7 +70,7 @@ Task<size_t> RelatedResults::add_listed(SearchAnswer* answer, std::span<const Re
   };
   dht::ReadSession session(reads_, deadline, take, proof_);
   for (size_t place = 0; place < relatives.size(); ++place) {
-    RecordReader::add_to(session, {.key = relatives[place].image}, place);
+    RecordReader::add_to(session, {.key = relatives[place].image, .filter = &options_.filter}, place);
   }
   co_await session.finish();
   co_return withheld;

@@ -24,6 +24,8 @@ constexpr uint8_t kExhaustiveEffort = 12;
 constexpr Duration kComparisonTime = 100us;
 // So many records of pictures fit one message.
 constexpr size_t kRecordsInReply = 12;
+// After so many, the further images that the filter leaves out are taken for more of the same, and not compared.
+constexpr size_t kExcludedBeforeSieving = 4;
 
 }  // namespace
 
@@ -248,10 +250,11 @@ void SearchRun::look_up(size_t position) {
 
 void SearchRun::read_record(dht::Key image, CodeSample sample) {
   shortlist_.set_standing(image, Standing::reading);
-  const RecordQuery query =
-      image == query_.id.key
-          ? RecordQuery::of(query_.id)
-          : RecordQuery{.key = image, .extra = RecordQuery::Extra::body, .sample = std::move(sample)};
+  RecordQuery query = image == query_.id.key
+                          ? RecordQuery::of(query_.id)
+                          : RecordQuery{.key = image, .extra = RecordQuery::Extra::body, .sample = std::move(sample)};
+  query.filter = &options_.filter;
+  query.sieves = excluded_matches_ >= kExcludedBeforeSieving;
   RecordReader::add_to(session_for_record(), query, records_read_.size());
   records_read_.push_back(image);
 }
@@ -321,7 +324,7 @@ Standing SearchRun::take_record(dht::Key image, std::optional<Record> record) {
     return Standing::removed;
   }
   options_.drop_excluded_listings(*record);
-  if (!record->live() && !record->has_more_publishers) {
+  if (!record->live() && !record->has_more_publishers && record->body.codes.empty()) {
     return Standing::excluded;
   }
   const Promise<> done(clock_);
@@ -340,8 +343,21 @@ Task<> SearchRun::compare(dht::Key image, Record record, Promise<> done) {
       },
       others_awaited * work);
   std::optional<Verdicts::Compared> compared = co_await comparing;
-  shortlist_.set_standing(image, compared ? verdicts_.add(std::move(*compared)) : Standing::unreadable);
+  shortlist_.set_standing(image, compared ? take_verdict(std::move(*compared)) : Standing::unreadable);
   done.set();
+}
+
+Standing SearchRun::take_verdict(Verdicts::Compared compared) {
+  if (compared.record.live() || compared.record.has_more_publishers) {
+    return verdicts_.add(std::move(compared));
+  }
+  // Only one that could have been a result may hide another.
+  const Standing standing = verdicts_.standing_of(compared);
+  if (standing == Standing::unlike || (standing == Standing::overlay && options_.min_score >= kLeastCopyScore)) {
+    return standing;
+  }
+  ++excluded_matches_;
+  return Standing::excluded;
 }
 
 Outcome<SearchAnswer> SearchRun::conclude() {

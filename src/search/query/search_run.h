@@ -118,6 +118,7 @@ class SearchRun {
   // Returns the new standing, which stays `reading` while a spare core compares the record with the query.
   Standing take_record(dht::Key image, std::optional<Record> record);
   Task<> compare(dht::Key image, Record record, Promise<> done);
+  Standing take_verdict(Verdicts::Compared compared);
 
   Outcome<SearchAnswer> conclude();
 
@@ -144,6 +145,8 @@ class SearchRun {
   // Only if the first round shows the need.
   std::optional<TwinSearch> twins_;
   std::map<dht::Key, dht::Version> cleaned_at_;
+  // Those that were compared with the query, and would have been results but for their listings.
+  size_t excluded_matches_ = 0;
   // By the tag of their read.
   std::vector<dht::Key> records_read_;
   // Their flight ended before the search's time did.

@@ -238,7 +238,10 @@ Task<> Searcher::show_all_publishers(SearchAnswer* answer, const SearchOptions* 
   size_t pages_left = kMaxPagesOfPublishers;
   for (SearchResult& result : answer->results) {
     if (Record& record = result.record; record.has_more_publishers) {
-      co_await records_.add_missing_publishers(&record, &pages_left, deadline);
+      // One listing of each further publisher would not settle it.
+      if (!options->filter.looks_at_each_listing()) {
+        co_await records_.add_missing_publishers(&record, &pages_left, deadline);
+      }
       options->drop_excluded_listings(record);
       answer->unverified += record.has_more_publishers ? 1 : 0;
     }

@@ -10,7 +10,7 @@ enum class Standing : uint8_t {
   reading,
   unreadable,
   removed,
-  // All its listings are by the publisher that the query excludes.
+  // It may be a copy, but all its listings are blocked or fail the query's filter. A stranger of that sort is `unlike`.
   excluded,
   unlike,
   // It shares a caption, a frame or a backdrop with the query, and is another picture.

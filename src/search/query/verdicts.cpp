@@ -8,7 +8,6 @@
 namespace mosaic::search {
 namespace {
 
-constexpr double kLeastCopyScore = 0.5;
 constexpr double kGreatestSimilarScore = 0.499;
 constexpr double kGreatestCopyScore = 0.999;
 // Only twins score above those two, by up to this.
@@ -88,15 +87,16 @@ Verdicts::Compared Verdicts::compare(const QueryImage& query, Record record) {
   return compared;
 }
 
-Standing Verdicts::add(Compared compared) {
-  const Compared& added = compared_.emplace_back(std::move(compared));
-  if (added.record.id == query_.id || added.is_twin) {
+Standing Verdicts::add(Compared compared) { return standing_of(compared_.emplace_back(std::move(compared))); }
+
+Standing Verdicts::standing_of(const Compared& compared) const {
+  if (compared.record.id == query_.id || compared.is_twin) {
     return Standing::convincing;
   }
-  if (!added.geometry) {
-    return total_weight(added.matches) >= kCopyWeight ? Standing::convincing : Standing::unlike;
+  if (!compared.geometry) {
+    return total_weight(compared.matches) >= kCopyWeight ? Standing::convincing : Standing::unlike;
   }
-  const vision::Evidence& evidence = *added.geometry;
+  const vision::Evidence& evidence = *compared.geometry;
   if (evidence.is_copy()) {
     return Standing::convincing;
   }

@@ -53,6 +53,8 @@ class Verdicts {
   // Takes a live record, with its body unless it is the query's own. Any thread may call it.
   static Compared compare(const QueryImage& query, Record record);
   // Returns `unlike`, `overlay` or `convincing`.
+  Standing standing_of(const Compared& compared) const;
+  // The same, and it may become a result.
   Standing add(Compared compared);
   // Says how far a record's hits stood out among all that the index holds. The most that was said counts.
   void set_distinct_votes(dht::Key image, float votes);

@@ -101,6 +101,8 @@ struct ListingEdit {
 struct Listing {
   PublisherId publisher{};
   Label label;
+  // Since when its publisher has listed the image. None if it is from before stamps.
+  Stamp date = Stamp::none;
 };
 
 // The versions of the amendments that last set each part of a label. None for a part that is as it was first published.
@@ -251,7 +253,7 @@ struct Record {
   bool has_more_listings = false;
   // With that, if a page was asked for: pass it as `after` for the next.
   std::string next;
-  // Some publisher has none of its listings here.
+  // Some publisher has none of its listings here, or they are too many to be filtered.
   bool has_more_publishers = false;
   uint32_t descriptor_count = 0;
   // In pixels. Zero if unknown.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "search/records/listing_filter.h"
 #include "search/records/lost_names.h"
 #include "search/records/own_listing.h"
 #include "search/records/statement.h"
@@ -12,6 +13,9 @@
 namespace mosaic::search {
 
 namespace {
+
+// Some 8,000 usual listings of one image. The holder serves searches on the same thread.
+constexpr size_t kMaxFilteredBytes = size_t{1} << 20;
 
 using Shown = std::vector<const StoredListing*>;
 
@@ -76,7 +80,35 @@ StoredRecord read_record(storage::DiskStore& store, ImageId id, const wire::Reco
   if (question.has_publisher()) {
     publishers.insert(layout::Tag{question.publisher()});
   }
+  for (const std::string& publisher : question.filter().publishers()) {
+    publishers.insert(layout::tag_of(publisher));
+  }
   return StoredRecord::read_for(store, id, publishers);
+}
+
+// What a filter has made of a record.
+enum class Sifting : uint8_t { some_may_pass, none_passes, too_many_to_tell };
+
+// Drops the listings that fail. If all do, it keeps one, so that the asker sees that the image is published.
+Sifting sift(storage::DiskStore& store, StoredRecord& record, const ListingFilter& filter) {
+  if (record.is_sample && filter.publishers.empty()) {
+    if (!filter.looks_at_each_listing()) {
+      return Sifting::some_may_pass;
+    }
+    record = StoredRecord::read_page(store, record.id, {}, kMaxFilteredBytes);
+  }
+  const bool is_whole = !std::exchange(record.is_sample, false) || !filter.publishers.empty();
+  std::erase_if(record.listings, [](const StoredListing& listing) { return !listing.live; });
+  const auto failing = std::ranges::stable_partition(record.listings, [&](const StoredListing& listing) {
+    return filter.passes({ByteReader(listing.publisher).read<PublisherId>(),
+                          layout::parse_label(listing.encoded_label).value_or(Label()), listing.date});
+  });
+  const size_t passing = record.listings.size() - failing.size();
+  record.listings.resize(std::min(record.listings.size(), std::max<size_t>(passing, 1)));
+  if (!is_whole) {
+    return Sifting::too_many_to_tell;
+  }
+  return passing == 0 ? Sifting::none_passes : Sifting::some_may_pass;
 }
 
 // With every part of all its listings, a publisher's state could outgrow a message.
@@ -140,7 +172,10 @@ void describe_own(storage::DiskStore& store, const StoredRecord& record, const S
 }
 
 bool may_give_thumbnail(layout::Slot slot, const wire::RecordQuestion& question) {
+  const auto& wanted = question.filter().publishers();
   return (!question.has_publisher() || slot.publisher == layout::Tag{question.publisher()}) &&
+         (wanted.empty() ||
+          std::ranges::any_of(wanted, [&](const std::string& key) { return layout::tag_of(key) == slot.publisher; })) &&
          (!question.has_name() || slot.name == layout::Tag{question.name()}) &&
          std::ranges::count(question.passed_over(), static_cast<uint64_t>(slot.publisher)) == 0;
 }
@@ -183,9 +218,10 @@ void describe_live(storage::DiskStore& store, const StoredRecord& record, const 
   answer.set_tail(record.id.tail);
   answer.set_summary(std::string(bytes_of(*record.summary)));
   for (const StoredListing* listing : shown) {
-    wire::Statement& statement = *answer.add_listings();
-    statement.set_publisher(listing->publisher);
-    statement.set_label(listing->encoded_label);
+    wire::RecordAnswer::Listing& described = *answer.add_listings();
+    described.set_publisher(listing->publisher);
+    described.set_label(listing->encoded_label);
+    described.set_date(static_cast<uint64_t>(listing->date));
   }
   answer.set_has_more_listings(record.is_sample ||
                                std::ssize(shown) < std::ranges::count_if(record.listings, &StoredListing::live));
@@ -200,18 +236,14 @@ void describe_live(storage::DiskStore& store, const StoredRecord& record, const 
   if (question.filing()) {
     answer.set_filing(read_filing(store, record.id).value_or(index::Filing()).bytes());
   }
-  if (question.body()) {
-    if (!answer.lacks_the_sample()) {
-      answer.set_body(store.get(record.id.key, layout::part_name(layout::kBodyKind, record.id))
-                          .value_or(storage::StoredValue())
-                          .value);
-    }
-  } else if (question.thumbnail()) {
-    FoundThumbnail found =
-        record.find_thumbnail(store, [&](layout::Slot slot) { return may_give_thumbnail(slot, question); });
-    answer.set_thumbnail(std::move(found.bytes));
-    answer.set_thumbnail_publisher(std::move(found.publisher));
-  }
+}
+
+void add_thumbnail(storage::DiskStore& store, const StoredRecord& record, const wire::RecordQuestion& question,
+                   wire::RecordAnswer& answer) {
+  FoundThumbnail found =
+      record.find_thumbnail(store, [&](layout::Slot slot) { return may_give_thumbnail(slot, question); });
+  answer.set_thumbnail(std::move(found.bytes));
+  answer.set_thumbnail_publisher(std::move(found.publisher));
 }
 
 }  // namespace
@@ -221,7 +253,14 @@ wire::RecordAnswer look_up_record(storage::DiskStore& store, dht::Key key, const
       question.has_tail() ? std::vector<ImageId>{{key, question.tail()}} : images_under(store, key);
   wire::RecordAnswer answer;
   for (const ImageId id : ids) {
-    const StoredRecord record = read_record(store, id, question);
+    StoredRecord record = read_record(store, id, question);
+    // Only all the listings tell whose a shared thumbnail is.
+    if (question.thumbnail() && record.summary) {
+      add_thumbnail(store, record, question, answer);
+    }
+    const Sifting sifting = question.has_filter() && !question.has_after()
+                                ? sift(store, record, ListingFilter::parse(question.filter()))
+                                : Sifting::some_may_pass;
     const Shown shown = choose_listings(record, question);
     if (question.own_state()) {
       describe_own(store, record, shown, question, *answer.mutable_own());
@@ -229,6 +268,11 @@ wire::RecordAnswer look_up_record(storage::DiskStore& store, dht::Key key, const
     answer.set_lacks_the_sample(!has_the_sample(store, record, question));
     if (!shown.empty()) {
       describe_live(store, record, shown, question, answer);
+      answer.set_has_more_publishers(answer.has_more_publishers() || sifting == Sifting::too_many_to_tell);
+      if (question.body() && !answer.lacks_the_sample() && (!question.sieves() || sifting != Sifting::none_passes)) {
+        answer.set_body(
+            store.get(key, layout::part_name(layout::kBodyKind, id)).value_or(storage::StoredValue()).value);
+      }
       return answer;
     }
   }

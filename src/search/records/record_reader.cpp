@@ -35,6 +35,10 @@ std::string encode_question(const RecordQuery& query) {
   for (const PublisherId& publisher : query.passed_over) {
     question.add_passed_over(static_cast<uint64_t>(layout::tag_of(bytes_of(publisher))));
   }
+  if (query.filter != nullptr && !query.filter->empty()) {
+    *question.mutable_filter() = query.filter->encode();
+    question.set_sieves(query.sieves);
+  }
   if (query.own_after) {
     question.set_own_after(*query.own_after);
   }
@@ -169,12 +173,13 @@ std::optional<Record> RecordReader::parse(std::optional<std::string_view> bytes)
                 .thumbnail = std::move(*answer.mutable_thumbnail()),
                 .counted_listings = answer.counted_listings(),
                 .has_uncounted_listings = answer.has_uncounted_listings()};
-  for (const wire::Statement& statement : answer.listings()) {
-    std::optional<Label> label = layout::parse_label(statement.label());
+  for (const wire::RecordAnswer::Listing& listing : answer.listings()) {
+    std::optional<Label> label = layout::parse_label(listing.label());
     if (!label) {
       return std::nullopt;
     }
-    record.listings.push_back({ByteReader(statement.publisher()).read<PublisherId>(), std::move(*label)});
+    record.listings.push_back(
+        {ByteReader(listing.publisher()).read<PublisherId>(), std::move(*label), Stamp{listing.date()}});
   }
   std::optional<OwnState> own = parse_own(answer.own(), record.listings);
   if (!own) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "dht/reads/reads.h"
+#include "search/records/listing_filter.h"
 #include "search/records/record.h"
 #include "storage/disk_store.h"
 
@@ -43,6 +44,10 @@ struct RecordQuery {
   CodeSample sample{};
   // Their thumbnails are not wanted.
   std::vector<PublisherId> passed_over{};
+  // The holder leaves out what it can of the listings that fail it, and the asker drops the rest. It must outlive this.
+  const ListingFilter* filter = nullptr;
+  // The body comes only if a listing may pass the filter.
+  bool sieves = false;
 
   static RecordQuery of(ImageId id, Extra extra = Extra::none) {
     return {.key = id.key, .tail = id.tail, .extra = extra};

@@ -141,6 +141,8 @@ Rank published_rank_of(const wire::Statement& listing, dht::Version stored_at) {
   return listing.has_published() ? parse_rank(listing.published()) : rank_of(listing, stored_at);
 }
 
+Stamp date_of(const wire::Statement& listing) { return Stamp{listing.has_date() ? listing.date() : listing.stamp()}; }
+
 wire::Statement portable(const wire::Statement& statement, dht::Version stored_at) {
   wire::Statement kept;
   kept.set_publisher(statement.publisher());

@@ -115,6 +115,7 @@ std::optional<wire::Statement> parse_statement(std::string_view value);
 Rank rank_of(const wire::Statement& statement, dht::Version stored_at);
 // By this a listing ranks against another fork's tombstones, so that an edit undoes no removal.
 Rank published_rank_of(const wire::Statement& listing, dht::Version stored_at);
+Stamp date_of(const wire::Statement& listing);
 // The statement as it may be stored under any version of any network: without all that speaks of this network's
 // versions, or of the one write that brought it.
 wire::Statement portable(const wire::Statement& statement, dht::Version stored_at);

@@ -41,6 +41,7 @@ void describe_live(wire::Statement statement, StoredListing& listing) {
   listing.inherited_withdrawal = statement.inherited_withdrawal();
   listing.origin = statement.origin() != 0 ? dht::Version{statement.origin()} : listing.version;
   listing.published = published_rank_of(statement, listing.version);
+  listing.date = date_of(statement);
   listing.withdrawal_stamp = Stamp{statement.withdrawal_stamp()};
   listing.part_stamps = part_stamps_of(statement);
   listing.unless_removed = statement.unless_removed();

@@ -55,6 +55,7 @@ struct StoredListing {
   Turn turn;
   dht::Version emptied_at = dht::Version::none;
   Edits edits;
+  Stamp date = Stamp::none;
 
   // Of the entry that has its `statement`.
   std::string entry_name(ImageId id) const;

@@ -38,7 +38,7 @@ class CrowdedImages : public testing::Test {
   }
 
   SearchAnswer search(std::optional<PublisherId> excluded = std::nullopt) {
-    return *world.run(network.node(kOurs).searcher().search({image, {.exclude_publisher = excluded}}));
+    return *world.run(network.node(kOurs).searcher().search({image, {.filter = {.excluded_publisher = excluded}}}));
   }
 
   std::string thumbnail(std::optional<std::string> name = std::nullopt) {
@@ -231,6 +231,30 @@ TEST_F(CrowdedImages, TheDefaultThumbnailIsTheOldestThatIsNotBlocked) {
     EXPECT_EQ(thumbnail(), std::to_string(key));
     network.blocks.publishers[key_of(key).id()] = "adverts";
   }
+}
+
+TEST_F(CrowdedImages, HideNoListingFromAFilter) {
+  ASSERT_NO_FATAL_FAILURE(crowd(100));
+  for (const char* name : {"one", "two", "three"}) {
+    ASSERT_TRUE(network.publish(kOurs, image, {.name = name}));
+  }
+  const auto ask = [&](const ListingFilter& filter) {
+    return *world.run(network.node(kOurs).searcher().search({image, {.filter = filter}}));
+  };
+  const auto expect_listings = [&](const ListingFilter& filter, size_t count) {
+    const SearchAnswer answer = ask(filter);
+    EXPECT_FALSE(answer.partial());
+    EXPECT_EQ(answer.results.empty() ? 0 : answer.results[0].record.listings.size(), count);
+    EXPECT_TRUE(answer.results.empty() || !answer.results[0].record.has_more_listings);
+  };
+  expect_listings({.publishers = {ours().id()}}, 3);
+  expect_listings({.publishers = {PublisherId{1}}}, 0);
+  expect_listings({.words = "two"}, 1);
+  expect_listings({.words = "four"}, 0);
+
+  ASSERT_NO_FATAL_FAILURE(crowd());
+  expect_listings({.publishers = {ours().id()}, .words = "two"}, 1);
+  EXPECT_TRUE(ask({.words = "four"}).partial());
 }
 
 }  // namespace

@@ -312,7 +312,7 @@ TEST_F(Searching, MoreExcludedCopiesThanALookupReturnsMakeTheAnswerPartial) {
     for (int i = 0; i < more; ++i) {
       publish(vision::edited(original, 1, 0, random), 0);
     }
-    return *ask(original, {.time_limit = 30s, .exclude_publisher = node(0).publisher().id()});
+    return *ask(original, {.time_limit = 30s, .filter = {.excluded_publisher = node(0).publisher().id()}});
   };
   for (const int more : {200, 100}) {
     const SearchAnswer answer = ask_among(more);
@@ -329,7 +329,8 @@ TEST_F(Searching, ALogoInManyExcludedImagesHidesNoPartFromACompleteAnswer) {
     for (int i = 0; i < more; ++i) {
       publish(vision::joined(logo, fresh(2)), 0);
     }
-    return *ask(vision::joined(logo, original), {.time_limit = 30s, .exclude_publisher = node(0).publisher().id()});
+    return *ask(vision::joined(logo, original),
+                {.time_limit = 30s, .filter = {.excluded_publisher = node(0).publisher().id()}});
   };
   const SearchAnswer answer = ask_among(1200);
   EXPECT_FALSE(answer.partial());
@@ -364,7 +365,8 @@ TEST_P(FaintCopies, DoNotHideEachOther) {
   publish(original);
   EXPECT_EQ(ids_for(original, {.k = 101, .min_score = 0.5}).size(), wanted + 1);
   const ImageId theirs = publish(faint_copy(), 1);
-  EXPECT_EQ(ids_for(original, {.time_limit = 30s, .exclude_publisher = node(0).publisher().id()}), std::vector{theirs});
+  EXPECT_EQ(ids_for(original, {.time_limit = 30s, .filter = {.excluded_publisher = node(0).publisher().id()}}),
+            std::vector{theirs});
 }
 
 INSTANTIATE_TEST_SUITE_P(Of, FaintCopies, testing::Values(8, 30, 600));
@@ -378,7 +380,7 @@ TEST_F(Searching, AnExcludedPublishersCopiesDoNotHideAnothers) {
   publish(theirs, 0);
   publish(theirs, 1);
 
-  const SearchAnswer answer = *ask(original, {.exclude_publisher = node(0).publisher().id()});
+  const SearchAnswer answer = *ask(original, {.filter = {.excluded_publisher = node(0).publisher().id()}});
   ASSERT_EQ(answer.results.size(), 1);
   EXPECT_EQ(answer.results[0].record.id, ImageId::of(theirs));
   ASSERT_EQ(answer.results[0].record.listings.size(), 1);
