@@ -117,7 +117,7 @@ void Caller::wait(Call& call) {
   Time until = call.deadline;
   if (call.request.has_due()) {
     until = std::min(until, now + kBurstGap);
-  } else if (call.options.resend) {
+  } else if (call.is_pursued()) {
     const Duration longest = std::min(kLongestPatience, call.options.timeout / kLeastTries);
     const Duration patience = channel_.routes().is_silent(call.to.address) ? call.options.timeout : call.patience;
     until = std::min(until, now + std::min(patience, std::max(longest, first_patience(call))));
@@ -165,7 +165,7 @@ void Caller::on_silence(Call& call) {
 
 void Caller::note_progress(Call& call, bool was_only_late) {
   const bool was_resent = std::exchange(call.awaits_rescue, false);
-  if (call.options.resend) {
+  if (call.is_pursued()) {
     meter_.line().add_delivery(was_resent && !was_only_late);
   }
   if (was_resent && !meter_.is_congested()) {

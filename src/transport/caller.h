@@ -28,6 +28,9 @@ class Caller {
   struct Call {
     Call(Clock& clock, std::string body) : request(std::move(body)), timer(clock) {}
 
+    // See CallOptions::resend.
+    bool is_pursued() const { return options.resend || request.bytes() > kFragmentBytes || reply.is_long(); }
+
     uint32_t id = 0;
     Contact to;
     Method method{};

@@ -24,9 +24,11 @@ constexpr Duration kBearableSearch = 200ms;
 constexpr int kRoundTripsOfASearch = 2;
 constexpr Duration kLatenessTold = 3s;
 constexpr Duration kLatenessHeeded = 5s;
-// While searches are late, a short queue that overflows counts as the longer one that it would be.
-constexpr int kWeightOfAFullQueue = 10;
-constexpr Duration kLongestFullQueue = 100ms;
+// A short queue overflows before it is long, so losses are a strain once most searches take this many times what they
+// bear. Lines that merely lose datagrams delay them less.
+constexpr double kLatenessOfOverflow = 2;
+// The last replies to a search are those of slow peers, and for about this long they look like a queue at this end.
+constexpr Duration kStragglersTrickle = 500ms;
 // The congestion fades, or hedges would fill each lull.
 constexpr Duration kMostRemembered = 120ms;
 constexpr int kTimeForEachFade = 14;
@@ -136,8 +138,9 @@ void CongestionMeter::add_own_wait(Duration waited) {
   const double of_searches =
       lateness_.reached_by_most(std::max<size_t>(lateness_.size(), 2), judged_at_ - kLatenessHeeded);
   in_line_ = line_.standing();
-  if (of_searches > 1 && line_.loses_much()) {
-    in_line_ = std::max(in_line_, std::min(kWeightOfAFullQueue * in_line_, kLongestFullQueue));
+  if (line_.loses_much()) {
+    in_line_ = std::max(
+        in_line_, std::chrono::duration_cast<Duration>(Pressure::kBearableQueue * of_searches / kLatenessOfOverflow));
   }
   elsewhere_ =
       std::max(reached_elsewhere(&Report::queue), std::min(elsewhere_, kMostRemembered) - (elapsed / kTimeForEachFade));
@@ -145,8 +148,12 @@ void CongestionMeter::add_own_wait(Duration waited) {
   if (at_worst > 2) {
     line_.note_queues_elsewhere();
   }
+  if (in_line_ < Pressure::kBearableQueue) {
+    line_was_clear_at_ = judged_at_;
+  }
+  const Duration in_own_line = judged_at_ > line_was_clear_at_ + kStragglersTrickle ? in_line_ : 0us;
   // A queue here alone bears twice as much, at any size.
-  pressure_.note({.here = (1.0 * (in_line_ + thread_.standing()) / Pressure::kBearableQueue) - 1,
+  pressure_.note({.here = (1.0 * (in_own_line + thread_.standing()) / Pressure::kBearableQueue) - 1,
                   .at_worst = at_worst,
                   .at_many = reached_elsewhere(&Report::strain),
                   .of_searches = of_searches,

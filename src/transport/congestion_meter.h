@@ -75,6 +75,7 @@ class CongestionMeter {
   // As of the last period's start.
   Time judged_at_{};
   Duration in_line_{};
+  Time line_was_clear_at_{};
   Duration elsewhere_{};
 };
 

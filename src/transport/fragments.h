@@ -61,6 +61,7 @@ class Incoming {
   bool add(const Frame& frame, std::string_view payload);
 
   bool started() const { return fragments_ > 0; }
+  bool is_long() const { return fragments_ > 1; }
   bool complete() const { return started() && missing_ == 0; }
   uint16_t edition() const { return edition_; }
   std::string_view receipt() const;

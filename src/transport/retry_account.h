@@ -30,14 +30,15 @@ class RetryAccount {
   RetryAccount(const Clock& clock, const Pressure& pressure)
       : clock_(clock), pressure_(pressure), counted_at_(clock.now()) {}
 
-  // Whether one extra message may go now. If not, wait and ask again, or give up.
-  bool spend(Odds odds) {
+  // Whether so many extra messages may go now. If not, wait and ask again, or give up.
+  bool spend(Odds odds, int messages = 1) {
     earn(0);
     double& purse = odds == Odds::poor ? for_poor_odds_ : saved_;
-    if ((odds == Odds::best && pressure_.is_swamped()) || purse < 1 + (odds == Odds::good ? kMostSaved / 3 : 0)) {
+    if ((odds == Odds::best && pressure_.is_swamped()) ||
+        purse < messages + (odds == Odds::good ? kMostSaved / 3 : 0)) {
       return false;
     }
-    --purse;
+    purse -= messages;
     return true;
   }
 

@@ -180,6 +180,20 @@ TEST(CongestionMeter, ReportsNoQueueOfOneMachineAsItsOwn) {
   EXPECT_GT(report_after_calling({{{.host = 1, .port = 1}, 7}, {{.host = 2, .port = 1}, 8}}), 500ms);
 }
 
+TEST(CongestionMeter, TakesTheLateRepliesOfSlowPeersForNoQueueOfItsOwn) {
+  for (const Duration length : {300ms, 800ms}) {
+    simulated::World world(1);
+    CongestionMeter meter(world.add_host().clock());
+    meter.add_round_trip({.host = 1}, 1ms, true);
+    for (uint32_t step = 0; step * 20ms < length; ++step) {
+      meter.add_age({.host = 2 + step}, 400ms);
+      meter.add_own_wait(0us);
+      world.run_for(20ms);
+    }
+    EXPECT_EQ(meter.pressure().on_searches() > 0, length > 500ms);
+  }
+}
+
 TEST(SharedClock, ALeapMakesNoDatagramLookOld) {
   simulated::World world(1);
   SharedClock one(world.clock());

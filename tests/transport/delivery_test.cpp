@@ -142,6 +142,19 @@ TEST_F(Delivery, NeverMixesTwoRepliesToOneRequest) {
   EXPECT_TRUE(reply->body == std::string(kSize, 'b'));
 }
 
+TEST_F(Delivery, FinishesALongMessageWhoseEndIsLostThoughTheCallIsNotResent) {
+  for (const Address deaf : {server_host.address(), client_host.address()}) {
+    for (const size_t datagrams : {1, 5}) {
+      size_t sent = 0;
+      ASSERT_EQ(call(kEcho, "x"), "x");
+      world.fabric().set_filter(
+          [&](Address, Address to, std::string_view) { return to != deaf || ++sent != datagrams; });
+      EXPECT_EQ(call(kEcho, noise(datagrams * kFragmentBytes), {.resend = false}).has_value(), datagrams > 1);
+      world.fabric().set_filter({});
+    }
+  }
+}
+
 TEST_F(Delivery, FinishesWithTheNewRunWhenTheServerRestartsMidReply) {
   const std::string body = noise(kMaxMessageBytes);
   std::optional<Reply> reply;

@@ -13,6 +13,7 @@ constexpr Duration kLongestGap = 10ms;
 constexpr Duration kFirstPause = 4ms;
 constexpr Duration kLastPause = 64ms;
 constexpr Duration kRoutesPoll = 1s;
+constexpr int kSummonsesOfAHearing = 18;
 
 bool has_heard(const Poll& poll, size_t panel) {
   return std::ranges::all_of(panel_number(panel), [&](Jury jury) { return poll.has_answered(jury); });
@@ -24,31 +25,65 @@ Hearings::Hearings(Runtime& runtime, transport::Rpc& rpc, const Directory& direc
     : context_(runtime, rpc, directory),
       directory_(directory),
       panel_(static_cast<uint64_t>(directory.self().id) % kPanels),
-      next_(runtime.clock) {}
+      timer_(runtime.clock) {}
 
-Future<std::optional<Duration>> Hearings::hear() {
-  Future<std::optional<Duration>> heard = waiters_.emplace_back(context_.runtime.clock).future();
+std::shared_ptr<Hearing> Hearings::open() {
+  const std::shared_ptr<Hearing> hearing = next_ = next_ ? next_ : std::make_shared<Hearing>();
   if (context_.runtime.clock.now() >= next_at_) {
     begin();
-  } else if (!next_.pending()) {
-    next_.set(next_at_, [this] { begin(); });
+  } else if (!timer_.pending()) {
+    timer_.set(next_at_, [this] { begin(); });
   }
-  return heard;
+  return hearing;
 }
 
 void Hearings::begin() {
-  next_.cancel();
+  timer_.cancel();
   const Duration usual = context_.list.time_of(context_.list.voters_of(panel_number(panel_).front()));
   next_at_ = context_.runtime.clock.now() + std::min(usual / kHearingsUnderWay, kLongestGap);
-  tasks_.spawn(run(std::exchange(waiters_, {})));
+  const std::shared_ptr<Hearing> hearing = std::exchange(next_, nullptr);
+  hearing->panels_ = {panel_};
+  hearing->poll_ = std::make_shared<Poll>(context_, 0s, [this, &heard = *hearing](const Poll& so_far) {
+    const auto panel = std::ranges::find_if(heard.panels_, std::bind_front(has_heard, std::cref(so_far)));
+    if (panel != heard.panels_.end() && !heard.told_) {
+      heard.told_ = so_far.latest();
+      panel_ = panel == heard.panels_.begin() ? panel_ : *panel;
+      are_failing_ = false;
+    }
+    return heard.told_.has_value();
+  });
+  hearing->poll_->summon(panel_number(panel_));
+  if (!hearing->waiters_.empty()) {
+    tasks_.spawn(pursue(hearing));
+  }
 }
 
-Task<> Hearings::run(Waiters waiters) {
-  std::vector<size_t> tried = {panel_};
-  const auto poll = std::make_shared<Poll>(context_, 0s, [&tried](const Poll& so_far) {
-    return std::ranges::any_of(tried, [&](size_t panel) { return has_heard(so_far, panel); });
-  });
-  poll->summon(panel_number(panel_));
+std::shared_ptr<Hearing> Hearings::open_elsewhere(const Hearing& earlier) {
+  if (std::ranges::count(earlier.panels_, panel_) > 0) {
+    panel_ = other_panel(earlier.panels_);
+  }
+  return context_.rpc.retries().spend(Poll::Odds::best, kSummonsesOfAHearing) ? open() : nullptr;
+}
+
+Future<> Hearings::await(const std::shared_ptr<Hearing>& hearing) {
+  const Promise<> over(context_.runtime.clock);
+  if (hearing->told_ || hearing->has_failed_) {
+    over.set();
+  } else if (hearing->waiters_.push_back(over); hearing->waiters_.size() == 1 && hearing->poll_) {
+    tasks_.spawn(pursue(hearing));
+  }
+  return over.future();
+}
+
+Task<std::optional<Duration>> Hearings::hear() {
+  const std::shared_ptr<Hearing> hearing = open();
+  co_await await(hearing);
+  co_return hearing->told();
+}
+
+Task<> Hearings::pursue(std::shared_ptr<Hearing> hearing) {
+  Poll* const poll = hearing->poll_.get();
+  std::vector<size_t>& tried = hearing->panels_;
   bool is_heard = co_await poll->wait();
   late_ += is_heard ? 0 : 1;
   transport::RetryAccount& account = context_.rpc.retries();
@@ -70,12 +105,13 @@ Task<> Hearings::run(Waiters waiters) {
   if (is_heard && !context_.rpc.is_congested()) {
     account.earn(static_cast<double>(poll->messages_paid_for()));
   }
-  const auto heard = std::ranges::find_if(tried, [&](size_t panel) { return has_heard(*poll, panel); });
-  are_failing_ = heard == tried.end();
-  // After a failure it moves all the same, since first summonses are free and the account may have paid for none.
-  panel_ = are_failing_ ? other_panel({tried.front()}) : *heard;
-  for (const auto& waiter : waiters) {
-    waiter.set(are_failing_ ? std::nullopt : std::optional(poll->latest()));
+  // It moves all the same, since first summonses are free and the account may have paid for none.
+  if (!hearing->told_) {
+    are_failing_ = hearing->has_failed_ = true;
+    panel_ = other_panel({tried.front()});
+  }
+  for (const Promise<>& waiter : hearing->waiters_) {
+    waiter.set();
   }
 }
 

@@ -19,16 +19,8 @@ constexpr int kPatiencesInTimeout = 4;
 constexpr Duration kTimeToConfirm = 2s;
 // Its own, and the holder's to three voters.
 constexpr int kMessagesOfARecheck = 4;
-
-bool pay_for_recheck(transport::RetryAccount& account) {
-  for (int paid = 0; paid < kMessagesOfARecheck; ++paid) {
-    if (!account.spend(transport::RetryAccount::Odds::best)) {
-      account.earn(paid);
-      return false;
-    }
-  }
-  return true;
-}
+// More cost as much as a hearing.
+constexpr size_t kMostRechecksUnheard = 4;
 
 }  // namespace
 
@@ -58,14 +50,26 @@ ProofRun::StageNumber ProofRun::prepare_to_ask() {
 }
 
 void ProofRun::begin_hearing() {
-  if (!std::exchange(stages_.back().has_asked, true)) {
-    hearings_.spawn(hear(stages_.size() - 1));
+  if (!stages_.back().hearing) {
+    stages_.back().hearing = context_.hearings.open();
   }
 }
 
-Task<> ProofRun::hear(StageNumber stage) {
-  const std::optional<Duration> told = co_await context_.hearings.hear();
-  stages_[stage].told = told;
+Task<> ProofRun::await_verdict(StageNumber stage) {
+  co_await context_.hearings.await(stages_[stage].hearing);
+  size_t doubtful = 0;
+  for (Leased& leased : leased_) {
+    if (leased.stage == stage && is_proven(leased)) {
+      leased.recheck = Leased::Recheck::passed;
+    }
+    doubtful += leased.stage == stage && leased.recheck == Leased::Recheck::unasked ? 1 : 0;
+  }
+  if (doubtful > kMostRechecksUnheard && stages_[stage].hearing->told()) {
+    if (const std::shared_ptr<Hearing> other = context_.hearings.open_elsewhere(*stages_[stage].hearing)) {
+      stages_[stage].hearing = other;
+      co_await context_.hearings.await(other);
+    }
+  }
   stages_[stage].is_over = true;
   review();
 }
@@ -77,13 +81,10 @@ void ProofRun::take(StageNumber stage, const PeerInfo& holder, const LeaseNote& 
   }
   leased_.push_back(leased);
   keys_.insert(keys_.end(), keys.begin(), keys.end());
-  if (stages_[stage].is_over) {
-    recheck(leased_.size() - 1);
-  }
 }
 
 bool ProofRun::is_proven(const Leased& leased) const {
-  const std::optional<Duration> told = stages_[leased.stage].told;
+  const std::optional<Duration> told = stages_[leased.stage].hearing->told();
   return (told && leased.note.end > *told) || leased.recheck == Leased::Recheck::passed;
 }
 
@@ -110,7 +111,7 @@ void ProofRun::review() {
 // A holder that its voters still stand by, and that has not been admitted anew, was never dropped meanwhile.
 void ProofRun::recheck(size_t index) {
   Leased& leased = leased_[index];
-  if (!pay_for_recheck(context_.rpc.retries())) {
+  if (!context_.rpc.retries().spend(transport::RetryAccount::Odds::best, kMessagesOfARecheck)) {
     leased.recheck = Leased::Recheck::failed;
     return;
   }
@@ -143,6 +144,11 @@ Task<std::vector<Key>> ProofRun::doubts(Time deadline) {
   const Time now = context_.clock.now();
   recheck_at_ =
       context_.hearings.are_failing() ? now : now + std::max((deadline - now) / kTimeLeftOverWait, kFarRoundTrip);
+  for (StageNumber stage = 0; stage < stages_.size(); ++stage) {
+    if (stages_[stage].hearing) {
+      hearings_.spawn(await_verdict(stage));
+    }
+  }
   review();
   Timer impatience(context_.clock);
   Timer too_late(context_.clock);

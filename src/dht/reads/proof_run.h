@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
@@ -10,6 +11,7 @@
 
 namespace mosaic::dht {
 
+class Hearing;
 struct ReadContext;
 
 class ProofRun {
@@ -34,10 +36,9 @@ class ProofRun {
   struct Stage {
     // RecentHandovers::count as it began.
     uint64_t handovers = 0;
-    bool has_asked = false;
+    // From its first message on.
+    std::shared_ptr<Hearing> hearing{};
     bool is_over = false;
-    // What its hearing gave.
-    std::optional<Duration> told{};
   };
   // The answers of one reply that are not yet shown to be current.
   struct Leased {
@@ -54,7 +55,8 @@ class ProofRun {
 
   void begin_stage();
   void begin_hearing();
-  Task<> hear(StageNumber stage);
+  // Waits for the hearing, and for a second one if the first leaves many answers in doubt.
+  Task<> await_verdict(StageNumber stage);
   std::span<const Key> keys_of(const Leased& leased) const {
     return std::span(keys_).subspan(leased.first_key, leased.key_count);
   }

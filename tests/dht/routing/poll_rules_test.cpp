@@ -99,10 +99,10 @@ TEST(PollRules, AVoterCountsOnlyIfItSaysSo) {
 TEST(PollRules, AHearingServesNoCallThatComesAfterItBegan) {
   JuryStage stage;
   stage.world.host(0).line().set_quality({.delay = 400ms});
-  Future<std::optional<Duration>> earlier = stage.network[0].reads.hearings().hear();
+  const std::shared_ptr<Hearing> earlier = stage.network[0].reads.hearings().open();
   const uint64_t before = stage.datagrams_of(kHearMethod);
-  Future<std::optional<Duration>> later = stage.network[0].reads.hearings().hear();
-  Future<std::optional<Duration>> as_late = stage.network[0].reads.hearings().hear();
+  const std::shared_ptr<Hearing> later = stage.network[0].reads.hearings().open();
+  const std::shared_ptr<Hearing> as_late = stage.network[0].reads.hearings().open();
   stage.world.run_for(10ms);
   EXPECT_EQ(stage.datagrams_of(kHearMethod) - before, 18) << "one more hearing for both";
 }

@@ -197,6 +197,15 @@ TEST(ProofRules, ARecheckWaitsForSlowVotersButNotForADeadHolder) {
   }
 }
 
+TEST(ProofRules, APanelThatIsAheadOfAllLeasesIsLeftForAnother) {
+  Stage stage;
+  const size_t panel = stage.network[0].reads.hearings().panel();
+  stage.decided_at.at(panel_number(panel).front()) = 48h;
+  EXPECT_EQ(stage.doubts_of(kAllHolders), 0);
+  EXPECT_NE(stage.network[0].reads.hearings().panel(), panel);
+  EXPECT_EQ(stage.confirmers(), Peers());
+}
+
 TEST(ProofRules, NoRecheckIsFree) {
   Stage stage;
   stage.end_leases(kAllHolders);
