@@ -24,7 +24,7 @@ inline constexpr size_t kMaxDiskSets = 64;
 inline constexpr size_t kLeastPeersForTeams = 96;
 // A forced recovery adds at least this, to outrank any epochs that the lost members decided without the survivors'
 // hearing. So a range with a lower epoch has never been rebuilt.
-inline constexpr Epoch kEpochLeap = 1000;
+inline constexpr Epoch kEpochLeap = 256'000;
 
 enum class Role : uint8_t { witness, filling, serving };
 

@@ -354,7 +354,10 @@ size_t Dht::holder_count(Key key) const {
   return replica != nullptr ? replica->config().holder_count() : 0;
 }
 
-Version Dht::next_version(Key key) { return parts_->replicator.next_version(*parts_->replicas.containing(key)); }
+Version Dht::next_version(Key key) {
+  check(leads(key).has_value(), "only the first holder hands out versions");
+  return parts_->replicas.containing(key)->next_version();
+}
 
 Future<bool> Dht::write_as_first_holder(const Batch& batch) {
   return parts_->replicator.write_as_first_holder(*parts_->replicas.containing((*batch.begin()).key), batch);

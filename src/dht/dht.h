@@ -235,7 +235,7 @@ class Dht {
   Task<bool> confirm(Key key);
   // Serving or filling, as far as this peer has a part in the key's range.
   size_t holder_count(Key key) const;
-  // Higher than every version that this peer has handed out. REQUIRES: leads(key).
+  // Higher than every version that this peer has handed out for the key. REQUIRES: leads(key).
   Version next_version(Key key);
   // Stores the entries before returning, past the guards, so that a check of the store and this write are one step.
   // True once saved at every holder in the present epoch, and false at once over kMaxUncutBatchBytes.

@@ -13,10 +13,14 @@
 
 namespace mosaic::dht {
 
-// An epoch in the high 24 bits, and below it a ticket from that epoch's first holder.
+// An epoch in the high 32 bits, and below it a ticket from that epoch's first holder.
 enum class Version : uint64_t { none = 0, final = ~uint64_t{0} };
 
-inline constexpr int kTicketBits = 40;
+inline constexpr int kTicketBits = 32;
+// Every range begins with this epoch, so the versions that fit kUnissuedBits are below all that are handed out.
+inline constexpr int kUnissuedBits = 40;
+inline constexpr Epoch kFirstEpoch = Epoch{1} << (kUnissuedBits - kTicketBits);
+
 inline Epoch epoch_of(Version version) { return static_cast<Epoch>(static_cast<uint64_t>(version) >> kTicketBits); }
 // Outranks `version`, and no other that is ever handed out after it: tickets are even.
 inline Version just_after(Version version) { return Version{static_cast<uint64_t>(version) + 1}; }

@@ -7,9 +7,9 @@
 
 namespace mosaic::dht {
 
-// The high bits of an epoch. Hardly any range lives through so many epochs that it reaches an era by itself.
+// The high bits of an epoch. A range that had an epoch every 45 s would take 24 years to reach an era by itself.
 using Era = uint8_t;
-inline constexpr int kEpochBitsWithinEra = 16;
+inline constexpr int kEpochBitsWithinEra = 24;
 // From here on recoveries stay within their era, so that epochs do not run out.
 inline constexpr Era kLastEraOfRecoveries = 200;
 

@@ -27,7 +27,30 @@ bool majorities_meet(const Config& present, const Config& successor) {
   return present.majority() + successor.majority() > successor.voter_count() + lose_their_vote;
 }
 
+// An epoch of 24 bits had the versions of 256 present ones. It becomes the last of those, so the next outranks them
+// all.
+void widen_epochs(wire::Config& config) {
+  const auto widened = [](Epoch narrow) { return narrow == 0 ? 0 : ((narrow + 1) * kFirstEpoch) - 1; };
+  config.set_epoch(widened(config.epoch()));
+  config.set_history_since(widened(config.history_since()));
+  config.set_split_in(widened(config.split_in()));
+  for (wire::Member& member : *config.mutable_members()) {
+    member.set_admitted(widened(member.admitted()));
+  }
+}
+
 }  // namespace
+
+wire::ReplicaNote migrated(wire::ReplicaNote note) {
+  if (!note.wide_epochs()) {
+    note.set_wide_epochs(true);
+    widen_epochs(*note.mutable_config());
+    if (note.has_accepted()) {
+      std::ranges::for_each(*note.mutable_accepted()->mutable_configs(), widen_epochs);
+    }
+  }
+  return note;
+}
 
 Replica::Replica(Config config, Incarnation self, Time now, std::optional<Replica> earlier)
     : config_(std::move(config)), place_(config_.place_of(self)), learned_at_(now), last_contact_(now) {
@@ -83,6 +106,7 @@ Replica Replica::split_off(Range half) {
 wire::ReplicaNote Replica::note() const {
   wire::ReplicaNote note = noted_;
   *note.mutable_config() = to_wire(config_);
+  note.set_wide_epochs(true);
   return note;
 }
 

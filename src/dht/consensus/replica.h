@@ -27,6 +27,9 @@ inline wire::Ballot to_wire(Ballot ballot) {
   return out;
 }
 
+// Brings a note of any release to the present form.
+wire::ReplicaNote migrated(wire::ReplicaNote note);
+
 // One peer's part in one range, present or past: the newest configuration that it knows, its votes on the next, the
 // leases that it has given and got, and the state of its copy. It does no I/O. Callers hand it the time, and save its
 // `note` after the steps that say so. Members are named by their place in the configuration.
@@ -51,7 +54,10 @@ class Replica {
   bool is_newly_admitted() const { return is_newly_admitted_; }
   // Has every write that was acknowledged in this epoch or before.
   bool is_whole() const { return place_ && me()->role == Role::serving && !damaged(); }
-  bool leads() const { return is_whole() && !outdated() && config_.first_holder() == me(); }
+  bool leads() const { return is_whole() && !outdated() && config_.first_holder() == me() && tickets_ < kTickets; }
+  // Higher than all that this run has handed out for the range. REQUIRES: it `leads`.
+  Version next_version() { return Version{(uint64_t{config_.epoch} << kTicketBits) | (tickets_ += 2)}; }
+  bool is_short_of_tickets() const { return tickets_ >= kTickets / 2; }
   // Whole here, and no holder is coming or going.
   bool is_settled() const;
   // Whether the range may miss this peer, which is `self`, if it goes.
@@ -106,7 +112,9 @@ class Replica {
   bool resigned() const { return resigned_; }
   // Even if nothing changes. A holder that has resigned serves nothing until then. A consent binds until then too, even
   // if its proposal was abandoned, because any voter that accepted that proposal may yet revive it.
-  bool must_end_epoch(bool is_leaving) const { return resigned_ || (consented() && is_leaving); }
+  bool must_end_epoch(bool is_leaving) const {
+    return resigned_ || (consented() && is_leaving) || is_short_of_tickets();
+  }
 
   // The copy.
 
@@ -159,6 +167,8 @@ class Replica {
   double reads_per_second() const { return holding_.reads_per_second / sharing_reads(); }
 
  private:
+  static constexpr uint64_t kTickets = (uint64_t{1} << kTicketBits) - 2;
+
   // This peer's dealings with one member, in one epoch.
   struct Tie {
     Time tried_through{};
@@ -203,6 +213,7 @@ class Replica {
   Time contested_until_{};
   bool is_newly_admitted_ = false;
   bool resigned_ = false;
+  uint64_t tickets_ = 0;
 
   Holding holding_;
 

@@ -49,7 +49,7 @@ void Replicas::load_notes() {
   std::vector<wire::ReplicaNote> notes;
   for (const auto& [name, value] : context_.store.notes()) {
     if (wire::ReplicaNote note; name.starts_with(kNotePrefix) && note.ParseFromString(value)) {
-      notes.push_back(std::move(note));
+      notes.push_back(migrated(std::move(note)));
     }
   }
   // A power cut in the middle of a split can leave notes that overlap. The newer and narrower ones win.

@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "dht/common_wire.h"
+#include "dht/entry.h"
 
 namespace mosaic::dht {
 namespace {
@@ -56,7 +57,7 @@ ConfigDraft::ConfigDraft(const Config& current, Spread network, size_t peers)
 Config ConfigDraft::found(Range range, std::span<const Candidate> candidates) {
   std::vector<PeerInfo> peers;
   std::ranges::transform(candidates, std::back_inserter(peers), &Candidate::peer);
-  ConfigDraft draft(Config{.range = range}, Spread(peers));
+  ConfigDraft draft(Config{.range = range, .epoch = kFirstEpoch - 1}, Spread(peers));
   draft.recruit(candidates);
   for (size_t member = 0; member < draft.slots_.size(); ++member) {
     draft.promote(member);

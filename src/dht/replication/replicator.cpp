@@ -65,11 +65,6 @@ Replicator::Replicator(Context& context, Replicas& replicas, Probes& probes, Det
   });
 }
 
-Version Replicator::next_version(const Replica& replica) {
-  check(replica.leads(), "only the first holder hands out versions");
-  return Version{(uint64_t{replica.config().epoch} << kTicketBits) | (tickets_ += 2)};
-}
-
 std::map<Key, Batch> Replicator::admit(const Batch& batch, const wire::WriteRequest::Part& part, bool background,
                                        wire::WriteReply::Outcome& outcome, size_t& reason_bytes) {
   const Epoch only_in_epoch = part.only_in_epoch();
@@ -152,7 +147,7 @@ Task<wire::WriteReply> Replicator::take_write(wire::WriteRequest request, bool b
                                                      may_come_again ? std::optional(receipts) : std::nullopt);
           savings.emplace_back(outcome, std::move(entries), std::move(saved));
         } else if (replica.leads()) {
-          outcome->set_version(static_cast<uint64_t>(next_version(replica)));
+          outcome->set_version(static_cast<uint64_t>(replica.next_version()));
         } else {
           // A guard's read has met damage.
           outcome->add_unsaved_keys(static_cast<uint64_t>((*entries.begin()).key));

@@ -27,7 +27,6 @@ class Replicator {
   void add_foreground_write_guard(WriteGuard guard) { foreground_guards_.push_back(std::move(guard)); }
   void set_guest_guard(GuestGuard guard) { guest_guard_ = std::move(guard); }
   void set_write_reporter(WriteReporter reporter) { reporter_ = std::move(reporter); }
-  Version next_version(const Replica& replica);
   Future<bool> write_as_first_holder(Replica& replica, const Batch& batch, Haste haste = Haste::prompt,
                                      std::optional<Receipts> for_a_repeat = std::nullopt);
 
@@ -79,7 +78,6 @@ class Replicator {
   WriteReporter reporter_;
   // Only those that are bound to an epoch, since no other first holder can get them.
   TakenWrites taken_;
-  uint64_t tickets_ = 0;
 
   Rounds gathering_;
   std::vector<Promise<bool>> awaiting_sync_;

@@ -31,7 +31,7 @@ void add_to_catalogue(dht::Batch& batch, layout::Slot slot, const dht::Entry& st
 
 dht::Version version_without_record(Stamp stamp) {
   // Even, like a ticket. Steps of 8 ms last until the year 2109.
-  constexpr uint64_t kLastStep = (uint64_t{1} << (dht::kTicketBits - 1)) - 1;
+  constexpr uint64_t kLastStep = (uint64_t{1} << (dht::kUnissuedBits - 1)) - 1;
   return dht::Version{2 * std::min(1 + (static_cast<uint64_t>(stamp) / 8), kLastStep)};
 }
 

@@ -22,7 +22,7 @@ void add_to_catalogue(dht::Batch& batch, layout::Slot slot, const dht::Entry& st
 // A restore enters a listing whose record it lacks at such a version. It is below all that are handed out, so whatever
 // the record says later wins, and it grows with the stamp, so the latest texts win in any order.
 dht::Version version_without_record(Stamp stamp);
-inline bool is_without_record(dht::Version version) { return dht::epoch_of(version) == 0; }
+inline bool is_without_record(dht::Version version) { return dht::epoch_of(version) < dht::kFirstEpoch; }
 
 // The encoded label. Nothing if the listing was removed.
 std::optional<std::string> listed_label(std::string_view catalogue_value);

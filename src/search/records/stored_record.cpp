@@ -61,7 +61,7 @@ void describe_live(wire::Statement statement, StoredListing& listing) {
   if (!statement.lenders().empty()) {
     const std::string shown = listing.encoded_label + std::string(bytes_of(listing.part_stamps));
     // Below every version that is handed out, so whatever ends the listing outranks this too.
-    listing.rank.version = dht::Version{static_cast<uint64_t>(layout::tag_of(shown)) >> (64 - dht::kTicketBits)};
+    listing.rank.version = dht::Version{static_cast<uint64_t>(layout::tag_of(shown)) >> (64 - dht::kUnissuedBits)};
   }
 }
 

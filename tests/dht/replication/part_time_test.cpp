@@ -42,7 +42,7 @@ TEST(PartTime, NoEpochOfMovesAndRepairsNeedsThem) {
         ASSERT_TRUE(outlasts_the_night(epochs.config)) << "epoch " << epochs.config.epoch;
         epochs.decide([&](ConfigDraft& draft) { epochs.change_anything(draft); });
       }
-      EXPECT_GT(epochs.config.epoch, 500);
+      EXPECT_GT(epochs.config.epoch, kFirstEpoch + 500);
       EXPECT_TRUE(epochs.comes_to_rest());
     }
   }

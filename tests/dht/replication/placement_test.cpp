@@ -188,7 +188,7 @@ TEST(Placement, AFullPeerOfThreeTakesDeletionsAfterARestartThoughItCannotFill) {
   full.running->store.full = full.running->store.takes_deletions = true;
   network.world.run_for(60s);
   EXPECT_TRUE(network.put(writer, Key{1}, "", 1s));
-  EXPECT_LT(writer.dht().status().ranges.front().epoch, 10);
+  EXPECT_LT(writer.dht().status().ranges.front().epoch, kFirstEpoch + 9);
 }
 
 TEST(Placement, ALargerPeerTakesMoreRanges) {

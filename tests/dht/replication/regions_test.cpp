@@ -38,7 +38,7 @@ TEST(Regions, NoneHasTheMajorityInAnyEpochOfMovesAndRepairs) {
         ASSERT_FALSE(needs_one_region(epochs.config)) << "epoch " << epochs.config.epoch;
         epochs.decide([&](ConfigDraft& draft) { epochs.change_anything(draft); });
       }
-      EXPECT_GT(epochs.config.epoch, 500);
+      EXPECT_GT(epochs.config.epoch, kFirstEpoch + 500);
       EXPECT_TRUE(epochs.comes_to_rest());
     }
   }

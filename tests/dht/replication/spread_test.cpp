@@ -36,8 +36,9 @@ simulated::Fabric::Filter drop_large_datagrams_of(const TestPeer& peer) {
   };
 }
 
+// The founding counts as the first.
 Epoch highest_epoch(const TestPeer& peer) {
-  return std::ranges::max(peer.dht().status().ranges, {}, &RangeStatus::epoch).epoch;
+  return std::ranges::max(peer.dht().status().ranges, {}, &RangeStatus::epoch).epoch - kFirstEpoch + 1;
 }
 
 TEST(Spread, MachinesThatAnswerALittleLaterGetACopyOfEveryRange) {

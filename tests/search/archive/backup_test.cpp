@@ -642,7 +642,7 @@ CopiedItem unsigned_catalogue_entry() {
   const auto slot = layout::Slot::of(PublisherKey(RecordNetwork::kOurKey).id(), "a");
   CopiedItem item;
   item.entries.add({layout::catalogue_key(id, slot), layout::catalogue_name(layout::kCatalogueKind, id, slot),
-                    dht::Version{uint64_t{1} << dht::kTicketBits},
+                    dht::Version{uint64_t{dht::kFirstEpoch} << dht::kTicketBits},
                     '\1' + layout::encode_label({.name = "a", .title = "old"})});
   return item;
 }

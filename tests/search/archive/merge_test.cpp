@@ -364,9 +364,10 @@ TEST_F(Unstamped, AnEditFromAnotherPastCounts) {
       // Only the catalogue's entry is left, which has no signature.
       const auto slot = layout::Slot::of(key.id(), "a");
       dht::Batch entry;
-      entry.add(
-          {layout::catalogue_key(record.id, slot), layout::catalogue_name(layout::kCatalogueKind, record.id, slot),
-           dht::Version{uint64_t{1} << dht::kTicketBits}, "\1" + layout::encode_label({.name = "a", .title = "90"})});
+      entry.add({layout::catalogue_key(record.id, slot),
+                 layout::catalogue_name(layout::kCatalogueKind, record.id, slot),
+                 dht::Version{uint64_t{dht::kFirstEpoch} << dht::kTicketBits},
+                 "\1" + layout::encode_label({.name = "a", .title = "90"})});
       network.world.run(network.node(kOurs).dht().write(entry, {.deadline = network.soon()}));
     }
     EXPECT_EQ(network.restore({edited}).undecided, 0);

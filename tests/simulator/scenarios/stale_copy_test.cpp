@@ -11,6 +11,7 @@ TEST_F(StaleCopy, IsErasedByAnAdmissionThatWasPlannedAnHourAfterItsDate) {
   wire::ReplicaNote note;
   *note.mutable_config() = to_wire(config(1, 0));
   note.set_copy_current_at(1);
+  note.set_wide_epochs(true);
   node->store().put_note("seat/0000000000000000", note.SerializeAsString());
   Batch batch;
   batch.add({Key{1}, "v", Version{1}, "old"});
