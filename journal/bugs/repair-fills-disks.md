@@ -24,3 +24,30 @@ In [one such case](old-lone-copy-is-erased-before-its-fill.md) they missed up to
 The three empty newcomers lowered the mean store, and so the limit on a word's length. Two of the eight words split, and their copies took the stores from 21.5 to 26.9 MiB, where 24 count as full.
 A peer now takes its own store for the mean while one of its ranges has under three copies. The stores then stayed below 22.3 MiB, and none of the 124,800 postings was sent again.
 `AfterRecovery.ARangeThatTakesNoPostingsHoldsUpNeitherAnotherNorItsCatalogues` covers the catalogue.
+
+## A fill that outruns its disk
+
+The test then failed once in a whole check, on crowded cores.
+
+**A wrong guess.** The logs seemed to show 300 epochs within seconds. But `recover` gives each range a random first epoch.
+What they did show was four epochs of one range in 70 ms, each with one newcomer left out.
+
+**Causes,** from the stores' own counts.
+
+1. Each pull synced after every 4 MB of its own. The 16 ranges had 1.3 MB each, so none ever waited for the store, whose logs grew while its checkpoints starved. What is still in a log counts 2.25 times.
+2. "No room" went by the files alone, and "refuses" by the files and the logs' copies to come. So a newcomer could refuse a page, resign, and still offer room. That this made the four epochs is by reading.
+3. After a fill, merges hold up to 4 MB twice for some 30 ms. One look at such a moment marked the peer as full for 5 s.
+
+**Fix.** All pulls share one count, and wait for their sync after a 16th of the room, or 4 MB. A store that refuses offers no room. While it checkpoints or merges, only its entries count against the 75%.
+
+| networks on three cores, asked twice a second | 10, no other load | 8 or 9 beside 5 or 6 busy loops | 3 beside 14 |
+| --- | --- | --- | --- |
+| before | 1 of 10 failed | 3 of 8 | 2 of 3 |
+| the first two, and logs and unfinished files left out of the count | | 1 of 25 | 1 of 3 |
+| all three | | 0 of 18 | 0 of 6 |
+
+The second row missed the dead parts of shared files, which wait for the next merge.
+
+**Not taken.** Counting only the entries at all times. A store with many removals keeps up to a third of dead bytes, and would refuse writes before it had moved a range.
+
+**Test.** `FullPeer.AFillThatFitsDoesNotOutrunASlowDisk` fails without the pause in the pulls.

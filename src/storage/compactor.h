@@ -20,6 +20,7 @@ class Compactor {
   void review_soon();
   // Looks for work at once.
   void start();
+  bool is_working() const { return working_.size() + merging_short_.size() > 0; }
   // Lookups can call for work too, since they show which lists are slow.
   void count_lookups(size_t lookups) {
     recent_lookups_ += lookups;

@@ -249,7 +249,11 @@ uint64_t DiskStore::bytes_in(dht::Range range) const {
 
 uint64_t DiskStore::room_bytes() const {
   parts_->files.measure_disk();
-  return parts_->saver.accepts_entries() ? parts_->files.bytes_below(kRoomEndsAt) : 0;
+  // Checkpoints and merges hold entries twice for a moment, which is what the rest of the limit is for.
+  const bool is_rewriting = parts_->saver.is_checkpointing() || parts_->compactor.is_working();
+  const uint64_t taken = is_rewriting ? bytes_in({}) : parts_->files.used_bytes();
+  const uint64_t mark = parts_->files.bytes_at(kRoomEndsAt);
+  return parts_->saver.accepts_entries() ? std::min(mark - std::min(mark, taken), bytes_until_full()) : 0;
 }
 
 Duration DiskStore::keeps_deletions_for() const { return parts_->options.tombstone_lifetime; }

@@ -63,11 +63,9 @@ class StoreFiles {
   uint64_t bytes_written() const { return bytes_written_; }
   // What the files may take in all, by the options and by the disk's free space when `measure_disk` last ran.
   uint64_t limit_bytes() const { return limit_bytes_; }
-  // What is left below one of the marks above.
-  uint64_t bytes_below(uint64_t mark) const {
-    const uint64_t bytes = limit_bytes_ / 64 * mark;
-    return bytes - std::min(bytes, used_bytes_);
-  }
+  // One of the marks above, and what is left below it.
+  uint64_t bytes_at(uint64_t mark) const { return limit_bytes_ / 64 * mark; }
+  uint64_t bytes_below(uint64_t mark) const { return bytes_at(mark) - std::min(bytes_at(mark), used_bytes_); }
   void measure_disk();
   uint64_t free_bytes() const { return disk_.free_bytes(); }
 

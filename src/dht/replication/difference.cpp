@@ -19,7 +19,9 @@ constexpr size_t kFirstOutline = 16;
 // Nothing waits for a comparison between serving holders, so it reads in short bursts.
 constexpr size_t kOutlineOfAComparison = 4;
 constexpr size_t kOwnBytesAtOnce = size_t{512} * 1024;
-constexpr size_t kBytesBetweenSyncs = size_t{4} << 20;
+// What is not yet in the store's files takes over twice its size, so a store that is short of room gets less at a time.
+constexpr uint64_t kMostBytesBetweenSyncs = uint64_t{4} << 20;
+constexpr uint64_t kSyncsUntilFull = 16;
 constexpr Duration kPageTimeout = 4s;
 constexpr Duration kWindowKeptFor = 10s;
 // Rests are short, and a timer that is late must not lengthen them all.
@@ -103,7 +105,8 @@ class Difference::Pull {
       outlining_.spawn(outline(first_source(), piece, std::min<size_t>(outline_length_, piece->most_stretches())));
     }
     Source* source = soonest_free();
-    if (const Time free_at = to_fetch_.empty() ? Time::max() : window_of(*source).free_at(); free_at > context_.now()) {
+    const bool waits = to_fetch_.empty() || owner_.waits_for_disk();
+    if (const Time free_at = waits ? Time::max() : window_of(*source).free_at(); free_at > context_.now()) {
       co_await owner_.any_answer(free_at);
       co_return;
     }
@@ -111,14 +114,6 @@ class Difference::Pull {
     to_fetch_.pop_front();
     fetching_.spawn(fetch(source, piece));
     co_await rest();
-    // Syncing as we go keeps the store's memory, and the next writer's sync, small.
-    if (unsynced_bytes_ >= kBytesBetweenSyncs) {
-      unsynced_bytes_ = 0;
-      if (syncing_) {
-        co_await *syncing_;
-      }
-      syncing_.emplace(context_.store.sync());
-    }
   }
 
   Sleep rest() { return {context_.clock(), std::max<Duration>(rest_until_ - context_.now(), 0s)}; }
@@ -221,7 +216,7 @@ class Difference::Pull {
       if (window != nullptr) {
         window->measure(request.page_bytes(), context_.now() - asked_at, context_.rpc.queue_delay());
       }
-      unsynced_bytes_ += reply->entries().size();
+      owner_.unsynced_bytes_ += reply->entries().size();
       is_intact_ &= reply->intact();
       source->run = source->run.value_or(from_wire(reply->source()));
       if (owner_.take(config_, source->contact, reply->verdict(), std::move(*reply->mutable_entries())) &&
@@ -247,8 +242,6 @@ class Difference::Pull {
   size_t outline_length_ = kFirstOutline;
   bool is_intact_ = true;
   Time rest_until_{};
-  size_t unsynced_bytes_ = 0;
-  std::optional<Future<bool>> syncing_;
   TaskScope outlining_;
   TaskScope fetching_;
 };
@@ -322,6 +315,23 @@ Time Difference::pay_for_reading(const Config& config, size_t bytes) {
   read_until_ =
       std::max(read_until_, now - kRestMadeUpFor) + (Duration(1s) * cost / context_.options.repair_bytes_per_second);
   return read_until_;
+}
+
+bool Difference::waits_for_disk() {
+  if (unsynced_bytes_ <= std::min(kMostBytesBetweenSyncs, context_.store.bytes_until_full() / kSyncsUntilFull)) {
+    return false;
+  }
+  if (syncing_.size() > 0) {
+    return true;
+  }
+  unsynced_bytes_ = 0;
+  syncing_.spawn(sync());
+  return false;
+}
+
+Task<> Difference::sync() {
+  co_await context_.store.sync();
+  wake_pulls();
 }
 
 Task<> Difference::any_answer(Time until) {

@@ -40,7 +40,11 @@ class Difference {
   // Until when to rest after reading that much of this peer's own copy. The source reads about as much, so this paces
   // both.
   Time pay_for_reading(const Config& config, size_t bytes);
-  // Waits for a source to answer any pull, at most until then.
+  // Syncs as the pulls go, and holds them all up while the store is behind. That keeps its logs, its memory and the next
+  // writer's sync small.
+  bool waits_for_disk();
+  Task<> sync();
+  // Waits for a source to answer any pull, or for that sync, at most until then.
   Task<> any_answer(Time until);
   void wake_pulls();
 
@@ -52,6 +56,9 @@ class Difference {
   // All pulls from one source share its path.
   std::map<Address, PageWindow> windows_;
   std::vector<Promise<>> sleepers_;
+  // Since the last sync began.
+  uint64_t unsynced_bytes_ = 0;
+  TaskScope syncing_;
 };
 
 }  // namespace mosaic::dht

@@ -41,6 +41,36 @@ TEST(FullPeer, ServesAgainAfterARestartHoweverManyPublishesWereRefused) {
   EXPECT_EQ(simulation.checker.violation(), std::nullopt);
 }
 
+TEST(FullPeer, AFillThatFitsDoesNotOutrunASlowDisk) {
+  constexpr uint64_t kLimit = uint64_t{16} << 20;
+  Simulation simulation(1, {.peers = 3, .store = {.max_disk_bytes = kLimit, .min_free_bytes = 0}, .index = {.frozen = true}});
+  Cluster& cluster = simulation.cluster;
+  Users& users = simulation.users;
+  simulation.require_settling();
+  Peer& first = cluster.peer(0);
+  while (first.node->store().bytes_in({}) < kLimit * 5 / 8) {
+    ASSERT_EQ(simulation.world.run(users.publish(first, users.new_image(300))), Answer::complete);
+  }
+  simulation.run_for(30s);
+  const auto epochs = [&] {
+    dht::Epoch most = 0;
+    for (const dht::RangeStatus& range : first.node->dht().status().ranges) {
+      most = std::max(most, range.epoch);
+    }
+    return most;
+  };
+  const dht::Epoch before = epochs();
+
+  Peer& newcomer = cluster.join();
+  newcomer.host.disk().set_latency(50ms, 100ms);
+  EXPECT_FALSE(simulation.run_until([&] { return newcomer.node->store().room_bytes() == 0; }, 60s));
+  simulation.require_settling();
+  EXPECT_GT(newcomer.node->store().bytes_in({}), kLimit / 2);
+  // One recruits it, and one lets it serve.
+  EXPECT_LE(epochs(), before + 3);
+  EXPECT_EQ(simulation.checker.violation(), std::nullopt);
+}
+
 TEST(FullPeer, KeepsToItsLimitBesideTheRecordsThatItHasSetAside) {
   const storage::StoreOptions options{.max_disk_bytes = uint64_t{2} << 20};
   Simulation simulation(1, {.peers = 3, .store = options, .index = {.frozen = true}});
