@@ -264,7 +264,9 @@ bool RepairJobs::add_words(Pass& pass) const {
   }
   for (const storage::ListSummary& list : store_.lists_in(dht_.holding(pass.first).value().range)) {
     if (pass.first <= list.word && list.word <= pass.last) {
-      pass.loads.front().words.push_back(list.word);
+      for (RepairLoad& load : pass.loads) {
+        load.words.push_back(list.word);
+      }
     }
   }
   return true;

@@ -564,6 +564,23 @@ TEST_P(AfterRecovery, ALostRecordLeavesItsEntryButNoPostings) {
   EXPECT_EQ(listed_as_lost(), names_of({lost.begin() + 3, lost.end()}));
 }
 
+TEST_P(AfterSmallRecovery, RangesThatAskTogetherAreEachSwept) {
+  doomed = range_apart_from_postings();
+  publish(false, false);
+  survivors = network.holders_of({index::kFirstWord});
+  for (const size_t peer : strangers_to(index::kFirstWord)) {
+    network.crash(peer);
+  }
+  world.run_for(15s);
+  asked = survivors.front();
+  const size_t rebuilt = world.run(node().dht().force_recovery()).rebuilt.size();
+  ASSERT_GT(rebuilt, 16);
+  world.run_for(kRepairTime);
+  // There is one list.
+  EXPECT_GE(repair_counters().lists_swept, rebuilt);
+  EXPECT_EQ(network.postings_stored(), kPostingsPerImage * network.images_stored());
+}
+
 TEST_P(AfterRecovery, AListingWhoseRecordSurvivesOnlyInPartIsLost) {
   doomed = range_apart_from_postings();
   const uint32_t number = publish(true, false, 1).front();
