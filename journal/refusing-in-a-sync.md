@@ -18,7 +18,8 @@ The first draft raised the doubt only where the old image ends. The placeholder 
 Letting *every* replaced picture return was not taken: a stale copy of a folder would undo each correction. The note of the present image says which folder listed it, so no guess is needed.
 
 At first a plain sync also published the returning picture. A tester, a model, put a folder back from a backup, and so got a scan listed beside its redacted copy. Without `--replace` that is now a doubt.
-With it the scan returns, since a mended file and a stale one are the same history, and `--replace` asks that the listing follow the file. `remove --keep-out` prevents it.
+With it the scan returned at first, since `--replace` asks that the listing follow the file. But a mended file and a stale one are the same history, and a nightly sync always has `--replace`. So that is now the same doubt.
+A sound file that follows a damaged one therefore takes one pasted command.
 
 The check for damage of the same length stays. Under the second rule alone, a rotten copy would stand until someone noticed it.
 Widening it to all files that share features was not taken, since each retouched PNG would need `--force`.
@@ -60,7 +61,10 @@ But the sync knows those names when it begins. It now compares the URLs with tho
 | **Refuse if URLs have changed, and one is new, and one is missing** | Chosen |
 
 **Cost.** A plain manifest in which one export has a rename, a new row and a dropped row needs `--force` once. So does each export with a new and a dropped row if the paths are signed, unless it has a `listing name` column.
-A placeholder still passes if no picture has changed its URL and no two new URLs show one picture, or if a sync broke off after it had published the placeholder and before it had read the other rows.
+A sync that broke off after it had published the placeholder left no trace of the doubt. So a sync with a new URL and a missing one now saves the doubt first, and takes it back once it has read every row. After such a break, a sound deletion needs `--force` too.
+
+A placeholder still passes if no picture has changed its URL and no two new URLs show one picture. That input is one dropped row and one added row, and only the second option above would refuse it.
+It would stop every mirror that follows the manual of 0.6.0, and teach its users a `--force` that turns off all guards.
 
 ## Moving twins
 

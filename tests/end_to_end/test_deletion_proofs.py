@@ -390,6 +390,25 @@ def test_a_single_placeholder_at_a_signed_path_ends_a_listing_only_by_force(peer
     assert len(names(client)) == 3
 
 
+def test_a_placeholder_ends_no_listing_after_the_sync_that_published_it_broke_off(peer, client, scan, site):
+    sync_at(peer, site, "/{signature}/{number}.tif", 1, range(1, 5))
+    before = {listing.id for listing in client.listings()}
+    scan("www/1.tif", 9)
+    shutil.copytree("www/1", "www/2")
+    shutil.copy("www/1.tif", "www/2")
+    manifest = write_manifest(*(f"{site.url}/2/{number}.tif" for number in range(1, 5)))
+
+    def until_it_is_listed(request):
+        is_listed = len(list(client.listings())) > len(before)
+        return (401, b'{"error": "unauthorized", "message": "no"}') if is_listed else request.send_to(peer)
+
+    with proxying(until_it_is_listed) as url:
+        mosaic("publish", "--delete", *manifest, "--jobs", 1, "--peer", url, check=False, token=peer.token)
+    require(len(names(client)) == 5, "the placeholder is listed")
+    assert "add --force" in sync_at(peer, site, "/{signature}/{number}.tif", 3, range(1, 5)).stderr
+    assert before < {listing.id for listing in client.listings()}
+
+
 def test_plain_urls_that_arrive_during_an_outage_do_not_outvote_the_signed_ones(peer, client, scan, site):
     posters = [f"{site.url}/{Path(scan(f'www/poster{n}.tif', 20 + n)).name}" for n in range(8)]
     listed = []

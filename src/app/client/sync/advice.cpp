@@ -67,7 +67,7 @@ class Advice {
         offer(fmt::format("it is sound{}", all_pages), alone() + " --force");
         break;
       case Kind::replaced_before:
-        offer(fmt::format("it is to take its place again{}", all_pages), alone() + " --replace");
+        offer(fmt::format("it is to take its place again{}", all_pages), alone(nullptr, false) + " --replace");
         offer("it is to stay out", keep_out());
         break;
       case Kind::removed_twin:

@@ -295,8 +295,8 @@ class FileListing {
     if (!removed.empty() || was_replaced_from_elsewhere(entries) || is_all_removed || is_rescan_of_removed(page)) {
       return true;
     }
-    // What replaced it may have been its redacted copy, beside which it must not appear.
-    if (!now_.run.replace && any(with_this_name(entries), was_replaced)) {
+    // The file may have been mended. Or it is stale, and what replaced it was its redacted copy.
+    if (any(with_this_name(entries), was_replaced)) {
       throw Doubt{.kind = Kind::replaced_before};
     }
     return false;

@@ -158,6 +158,15 @@ class Sync {
     scout_.emplace(selection_, run_, holdings, survey_, looks_, workers_);
     if (!options_.dry_run) {
       note_great_losses(peer, selection_, holdings, survey_);
+      doubt_new_urls(peer);
+    }
+  }
+
+  // New pictures are published as they are read, and would pass for old ones if this sync broke off.
+  void doubt_new_urls(PeerClient& peer) {
+    if (earlier_urls_ && earlier_urls_->are_exchanged_in(selection_.files)) {
+      earlier_doubt_ = read_run_of(peer, Trouble::placeholder, selection_.collection_of_urls());
+      survey_.save_run_of(peer, Trouble::placeholder, selection_.collection_of_urls(), run_.number);
     }
   }
 
@@ -210,9 +219,10 @@ class Sync {
     const auto is_removed = [&](ImageId image) { return std::ranges::any_of(survey_.of(image), &Entry::is_removed); };
     selection_.may_hide_placeholder =
         earlier_urls_ && earlier_urls_->may_hide_placeholder(selection_.files, is_removed);
-    if (selection_.may_hide_placeholder && !options_.dry_run) {
+    const std::optional<uint64_t> run = selection_.may_hide_placeholder ? run_.number : earlier_doubt_;
+    if (run && !options_.dry_run) {
       PeerClient peer(workers_.options());
-      survey_.save_run_of(peer, Trouble::placeholder, selection_.collection_of_urls(), run_.number);
+      survey_.save_run_of(peer, Trouble::placeholder, selection_.collection_of_urls(), *run);
     }
   }
 
@@ -429,6 +439,8 @@ class Sync {
   Looks looks_{workers_};
   std::optional<Scout> scout_;
   std::optional<EarlierUrls> earlier_urls_;
+  // The run that `doubt_new_urls` has overwritten.
+  std::optional<uint64_t> earlier_doubt_;
   Plan plan_;
   std::vector<Progress> progress_;
   std::array<std::mutex, kTurnsOfTwins> turns_;
