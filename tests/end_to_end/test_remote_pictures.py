@@ -118,6 +118,8 @@ def test_a_picture_that_is_back_takes_its_place_again(peer, client, scan, site, 
     assert peer.run("publish", *command, check=False).returncode == (picture == 9)
     assert (set(client.listings()) == before) == (picture == 9)
     scan("www/1.tif", 1)
+    if picture != 9:
+        settle(peer, {f"{site.url}/1.tif": YES}, *command)
     peer.run("publish", *command)
     assert set(client.listings()) == before
 

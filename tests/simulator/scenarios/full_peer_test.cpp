@@ -43,7 +43,8 @@ TEST(FullPeer, ServesAgainAfterARestartHoweverManyPublishesWereRefused) {
 
 TEST(FullPeer, AFillThatFitsDoesNotOutrunASlowDisk) {
   constexpr uint64_t kLimit = uint64_t{16} << 20;
-  Simulation simulation(1, {.peers = 3, .store = {.max_disk_bytes = kLimit, .min_free_bytes = 0}, .index = {.frozen = true}});
+  Simulation simulation(
+      1, {.peers = 3, .store = {.max_disk_bytes = kLimit, .min_free_bytes = 0}, .index = {.frozen = true}});
   Cluster& cluster = simulation.cluster;
   Users& users = simulation.users;
   simulation.require_settling();
