@@ -12,7 +12,7 @@ DEB_PACKAGES := dpkg-dev file
 TEST_PACKAGES := $(DEMO_PACKAGES) $(DEB_PACKAGES) python3-jsonschema spin gcc python3-pytest python3-numpy \
   python3-pytest-xdist chromium chromium-driver python3-selenium iproute2 nftables systemd curl openssl \
   python3-pip python3-wheel miniupnpd-nftables
-SYSTEM_TEST_PACKAGES := $(TEST_PACKAGES) python3-pil imagemagick fonts-dejavu-core squashfs-tools e2fsprogs
+SYSTEM_TEST_PACKAGES := $(TEST_PACKAGES) python3-pil imagemagick fonts-dejavu-core squashfs-tools e2fsprogs nginx
 LINT_PACKAGES := clang-format-19 clang-tidy-19 mypy python3-numpy python3-selenium
 
 CXX_FILES = $(shell find src tests bench -name '*.cpp' -o -name '*.h')

@@ -1,6 +1,6 @@
 """Publish and search images through one Mosaic peer. See docs/python.md."""
 
-from ._answers import Answer, Area, Audit, Copies, Listing, Removal, Result
+from ._answers import Answer, Area, Audit, Copies, Listing, Profile, Removal, Result
 from ._client import Client, Image
 from ._errors import Busy, MosaicError, Removed
 
@@ -14,6 +14,7 @@ __all__ = [
     "Image",
     "Listing",
     "MosaicError",
+    "Profile",
     "Removal",
     "Removed",
     "Result",

@@ -3,7 +3,8 @@
 from __future__ import annotations
 
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from datetime import datetime
 from typing import Any, Literal, NamedTuple
 
 
@@ -26,6 +27,8 @@ class Listing:
     publisher: str
     lost: bool = False
     """If true, only the catalogue has it after a recovery. Publishing the image again brings it back."""
+    published_at: datetime | None = field(default=None, compare=False)
+    """Since when the publisher has listed the image. None if that was under 0.4.0 or earlier."""
 
 
 @dataclass(frozen=True)
@@ -34,6 +37,7 @@ class Result:
     score: float
     match: Literal["identical", "copy", "similar", "related"]
     listings: list[Listing]
+    """Earliest first."""
     more_listings: bool = False
     """If true, the image has too many listings for one answer, and `Client.get` gives them all."""
     mirrored: bool = False
@@ -43,11 +47,23 @@ class Result:
 
 
 @dataclass(frozen=True)
+class Profile:
+    """What a publisher says of itself. Nobody has checked it. All texts are empty if it has none, or is blocked."""
+
+    publisher: str
+    name: str
+    url: str
+    contact: str
+
+
+@dataclass(frozen=True)
 class Answer:
     results: list[Result]
     partial: bool
     """If true, some of the network did not answer, and a result may be missing."""
     coverage: float
+    profiles: dict[str, Profile] = field(default_factory=dict)
+    """By publisher, if they were asked for. It lacks those that could not be read in time."""
 
 
 @dataclass(frozen=True)
@@ -77,7 +93,14 @@ class Audit:
 
 
 def listing_of(fields: Mapping[str, Any]) -> Listing:
-    return Listing(**{name: fields[name] for name in Listing.__annotations__ if name in fields})
+    known = {name: fields[name] for name in Listing.__annotations__ if name in fields}
+    if "published_at" in known:
+        known["published_at"] = datetime.fromisoformat(known["published_at"])
+    return Listing(**known)
+
+
+def profile_of(fields: Mapping[str, Any]) -> Profile:
+    return Profile(**{name: fields[name] for name in Profile.__annotations__})
 
 
 def listings_of(image: Mapping[str, Any]) -> list[Listing]:

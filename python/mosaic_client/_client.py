@@ -3,8 +3,9 @@ from __future__ import annotations
 import io
 import os
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from datetime import date, datetime
 from functools import cached_property
 from pathlib import Path
 from typing import Any, Literal, TypeAlias
@@ -13,7 +14,19 @@ from urllib.parse import quote
 import numpy as np
 from numpy.typing import NDArray
 
-from ._answers import Answer, Audit, Copies, Listing, Removal, listing_of, listings_of, removal_of, results_of
+from ._answers import (
+    Answer,
+    Audit,
+    Copies,
+    Listing,
+    Profile,
+    Removal,
+    listing_of,
+    listings_of,
+    profile_of,
+    removal_of,
+    results_of,
+)
 from ._connection import Connection, Parameters
 from ._errors import Busy, MosaicError, NotFoundAgain, Removed
 
@@ -45,6 +58,12 @@ def _path_of(image_id: str) -> str:
 
 def _is_id(image: Image) -> bool:
     return isinstance(image, str) and bool(re.fullmatch("[0-9a-fA-F]{32}", image)) and not Path(image).exists()
+
+
+def _text_of_date(since: date | str | None) -> str | None:
+    if isinstance(since, datetime) and since.tzinfo is None:
+        since = since.astimezone()
+    return since.isoformat() if isinstance(since, date) else since
 
 
 class Client:
@@ -120,8 +139,18 @@ class Client:
         page: int | None = None,
         others_only: bool = False,
         exclude_publisher: str | None = None,
+        publisher: str | Iterable[str] | None = None,
+        mine: bool = False,
+        text: str | None = None,
+        rights: str | None = None,
+        since: date | str | None = None,
+        profiles: bool = False,
     ) -> Answer:
-        """`image` may also be a published image's id, unless a file has that name. `region` is as an Area."""
+        """`image` may also be a published image's id, unless a file has that name. `region` is as an Area.
+
+        The filters apply before `k`. A day begins in UTC, and a datetime without a zone is local, as in `now()`.
+        `profiles=True` waits one more read for those of the first 100 publishers that it finds.
+        """
         if others_only and exclude_publisher:
             raise MosaicError("bad_request", "a search can leave out either your listings or another publisher's")
         is_id = _is_id(image)
@@ -135,9 +164,16 @@ class Client:
             "region": None if region is None else ",".join(str(float(part)) for part in region),
             "page": page,
             "exclude_publisher": self.publisher if others_only else exclude_publisher,
+            "publisher": publisher if publisher is None or isinstance(publisher, str) else ",".join(publisher),
+            "mine": mine or None,
+            "text": text,
+            "rights": rights,
+            "since": _text_of_date(since),
+            "profiles": profiles or None,
         }
         answer = self._call("POST", "/v1/search", parameters, b"" if is_id else _bytes_of(image))
-        return Answer(results_of(answer), answer["partial"], answer["coverage"])
+        claims = {key: profile_of(fields) for key, fields in answer.get("profiles", {}).items()}
+        return Answer(results_of(answer), answer["partial"], answer["coverage"], claims)
 
     def copies(self, whose: Literal["mine", "others"] | None = None) -> Iterator[Copies]:
         """Searches by each of your images, and yields those that have copies, or whose answer is partial."""
@@ -158,14 +194,14 @@ class Client:
             threads.shutdown(cancel_futures=True)
 
     def get(self, image_id: str) -> list[Listing]:
-        """Every publisher's listings of the image. Raises MosaicError with "not_found" if it has none."""
+        """Every publisher's listings of the image, earliest first. Raises MosaicError with "not_found" if none."""
         listings = []
         after: str | None = ""
         while after is not None:
             page = self._call("GET", _path_of(image_id), {"after": after})
             listings += listings_of(page)
             after = page.get("next")
-        return listings
+        return sorted(listings, key=lambda listing: listing.published_at.timestamp() if listing.published_at else 0)
 
     def thumbnail(self, image: str | Listing) -> bytes | None:
         """A JPEG, of that listing or of the image with that id. None if there is none."""
@@ -204,6 +240,14 @@ class Client:
             is_partial |= page.get("partial", False)
         if is_partial:
             raise Busy("busy", "the catalogue is still being mended after a recovery, and may lack listings")
+
+    def profile(self, publisher: str | None = None) -> Profile:
+        """Yours, or that publisher's."""
+        return profile_of(self._call("GET", "/v1/profile", {"publisher": publisher}))
+
+    def set_profile(self, *, name: str | None = None, url: str | None = None, contact: str | None = None) -> Profile:
+        """A text that is None keeps its value, and "" clears it."""
+        return profile_of(self._call("PATCH", "/v1/profile", {"name": name, "url": url, "contact": contact}))
 
     def status(self) -> dict[str, Any]:
         return self._call("GET", "/v1/status", {})

@@ -118,6 +118,7 @@ def _is_answer_of_a_peer(method: str, path: str, fields: dict[str, Any]) -> bool
     if _is_write(method, path):
         return fields.get("saved") is True
     own_fields = {"search": "results", "copies": "results", "status": "ready", "audit": "postings", "thumbnail": "jpeg"}
+    own_fields["profile"] = "contact"
     return own_fields.get(path.rpartition("/")[2], "listings") in fields
 
 

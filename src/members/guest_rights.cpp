@@ -9,6 +9,7 @@
 #include "members/roll.h"
 #include "search/guests/deputy.h"
 #include "search/guests/guest_guard.h"
+#include "search/records/absorb.pb.h"
 #include "search/records/layout.h"
 #include "storage/posting.h"
 
@@ -38,8 +39,8 @@ constexpr std::array kOpenToAll{dht::kFetchMethod.id,
                                 kAskAge,
                                 kPing,
                                 kReport};
-constexpr std::array kOpenToPublishers{
-    method::kInquiry.id, kAnnounceHandIn, kFinishAgain, kRestore, kBackUp, search::Deputy::kSavePostings.id};
+constexpr std::array kOpenToPublishers{method::kInquiry.id, kAnnounceHandIn, kFinishAgain, kBackUp,
+                                       search::Deputy::kSavePostings.id};
 
 // Fences, marks of repairs, words' rival plans, and this layer's own.
 constexpr std::array kKindsOfHolders{search::layout::kFenceKind, search::layout::kRepairKind, 'y', kCutClaimKind,
@@ -92,6 +93,11 @@ bool screen_write(uint32_t id, std::string& body) {
 }
 
 bool may_publisher_ask(uint8_t id, std::string& body) {
+  if (search::wire::AbsorbRequest restore; id == kRestore) {
+    const bool is_read = restore.ParseFromString(body);
+    restore.set_is_from_guest(true);
+    return is_read && restore.SerializeToString(&body);
+  }
   if (dht::wire::Relay relay; id == method::kRelay.id) {
     return relay.ParseFromString(body) && screen_write(relay.method(), *relay.mutable_body()) &&
            relay.SerializeToString(&body);

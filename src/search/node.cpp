@@ -104,8 +104,9 @@ Task<Outcome<Record>> Node::get(ImageId id, RecordQuery::Extra extra, Time deadl
 }
 
 Task<Outcome<std::string>> Node::thumbnail(ImageId id, std::optional<PublisherId> publisher,
-                                           std::optional<std::string> name, Time deadline) {
+                                           std::optional<std::string> name, Time deadline, ListingFilter filter) {
   RecordQuery query = RecordQuery::of(id, RecordQuery::Extra::thumbnail);
+  query.filter = &filter;
   query.publisher = publisher.value_or(parts_->publisher.id());
   query.name = std::move(name);
   Outcome<Record> record = co_await get_live(query, deadline);
@@ -147,6 +148,9 @@ Task<Outcome<Record>> Node::get_live(RecordQuery query, Time deadline) {
     if (query.publisher && blocks->publishers.contains(*query.publisher)) {
       record->thumbnail.clear();
     }
+  }
+  if (query.filter != nullptr) {
+    query.filter->apply_to(*record);
   }
   if (!record->live() && !record->has_more_publishers && record->next.empty()) {
     co_return Failure{Failure::Kind::not_found, "no image with the id " + id.text() + " is published"};

@@ -57,8 +57,9 @@ class Node {
   Task<Outcome<Record>> get(ImageId id, RecordQuery::Extra extra, Time deadline);
   Task<Outcome<Record>> get_live(RecordQuery query, Time deadline);
   // That of a listing of this publisher and this name. Without a publisher, this peer's own goes before any other.
+  // Of the filter, only the `publishers` count.
   Task<Outcome<std::string>> thumbnail(ImageId id, std::optional<PublisherId> publisher,
-                                       std::optional<std::string> name, Time deadline);
+                                       std::optional<std::string> name, Time deadline, ListingFilter filter = {});
   // Asks each holder of each of the image's postings what it really stores.
   Task<Outcome<index::Audit>> audit(ImageId id, Time deadline);
 

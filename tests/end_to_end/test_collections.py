@@ -199,7 +199,7 @@ def test_manifest_and_odd_names_survive(peer, folder, new_descriptors):
     )
     done = peer.run("publish", folder, "--manifest", folder / "list.csv", "--rights", "Ask us")
     assert "a.npy: the manifest has no row for it" in done.stdout
-    assert [list(listing.values())[1:] for listing in peer.ask("list")["listings"]] == [
+    assert [list(listing.values())[1:5] for listing in peer.ask("list")["listings"]] == [
         [odd, "\x1b[2JÉté", "", "Ask us"],
         ["prints/b.npy", "Wave; great", "https://example.org/?a=1&b=2", "CC0"],
     ]

@@ -3,8 +3,11 @@
 import io
 import re
 import subprocess
+import time
 from base64 import b64decode
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime
+from unittest.mock import ANY
 from urllib.parse import urlencode
 
 import numpy as np
@@ -32,7 +35,10 @@ def png(pixels, folder):
 
 def test_an_image_is_published_found_and_removed_at_different_peers(apis, descriptors):
     label = {"name": 'Nøkken "1904"+.tif', "title": "<b>水の精</b> & co", "url": "https://e.org/?a=1", "rights": "CC0"}
+    began = int(time.time())
     image_id = apis[0].publish(descriptors, urlencode(label))
+    label["published_at"] = apis[0].call("GET", "/v1/images/{id}", image_id=image_id)["listings"][0]["published_at"]
+    assert began <= datetime.fromisoformat(label["published_at"]).timestamp() <= time.time()
     listing = label | {"publisher": apis[0].call("GET", "/v1/status")["publisher"]}
 
     answer = apis[1].search(descriptors[::-1])
@@ -100,7 +106,7 @@ def test_a_field_that_is_left_out_stays_and_an_empty_one_is_cleared(apis, descri
     edited = apis[2].call("PATCH", "/v1/images/{id}", "name=kept&title=Elm", image_id=image_id)
     assert edited.pop("saved") is True
     assert edited == {"id": image_id, "name": "kept", "title": "Elm", "url": "", "rights": "CC0"}
-    assert apis[3].call("GET", "/v1/listings", "name=kept")["listings"] == [edited]
+    assert apis[3].call("GET", "/v1/listings", "name=kept")["listings"] == [edited | {"published_at": ANY}]
     apis[3].call("PATCH", "/v1/images/{id}", "name=other&title=Elm", image_id=image_id, status=404)
     apis[3].call("PATCH", "/v1/images/{id}", "name=kept&url=" + "u" * 2049, image_id=image_id, status=413)
 
@@ -168,6 +174,45 @@ def test_a_bad_publish_names_its_cause_and_changes_nothing(api, query, body, con
 def test_a_bad_search_parameter_is_named(api, query):
     answer = api.call("POST", "/v1/search", query, GOOD.tobytes(), "application/x-descriptors", status=400)
     assert answer["message"].startswith(query.split("=")[0])
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "publisher=",
+        "publisher=1fad0b5816a71618",
+        f"publisher={'a' * 64}&publisher={'b' * 64}",
+        "publisher=" + ",".join(f"{number:064}" for number in range(17)),
+        "mine=yes",
+        "since=",
+        "since=17.05.2024",
+        "since=2023-02-29",
+        "since=2024-05-17T24:00",
+        "text=" + "a" * 201,
+        "rights=" + "a" * 2000,
+    ],
+    ids=lambda query: query[:30],
+)
+def test_a_bad_filter_is_named(api, query):
+    test_a_bad_search_parameter_is_named(api, query)
+
+
+def test_a_profile_is_changed_at_one_peer_and_read_at_the_others(apis, descriptors):
+    key, nobody = apis[0].call("GET", "/v1/status")["publisher"], "0" * 64
+    profile = {"publisher": key, "name": '<b>水</b> & "co"', "url": "https://e.org/?a=1", "contact": ""}
+    apis[0].call("PATCH", "/v1/profile", urlencode({"name": profile["name"], "contact": "old"}))
+    changed = apis[1].call("PATCH", "/v1/profile", urlencode({"url": profile["url"], "contact": ""}))
+    assert changed == profile | {"saved": True}
+    assert "200 bytes" in apis[1].call("PATCH", "/v1/profile", "name=" + "a" * 201, status=413)["message"]
+    assert apis[2].call("GET", "/v1/profile") == profile
+    assert apis[2].call("GET", "/v1/profiles", f"publisher={key},{nobody}")["profiles"] == {
+        key: profile,
+        nobody: {"publisher": nobody, "name": "", "url": "", "contact": ""},
+    }
+    apis[2].call("GET", "/v1/profiles", status=400)
+    apis[0].publish(descriptors)
+    assert "profiles" not in apis[3].search(descriptors)
+    assert apis[3].search(descriptors, "profiles=true")["profiles"] == {key: profile}
 
 
 def test_the_operators_routes(api, openapi):

@@ -38,12 +38,14 @@ class GuestWrites : public Community {
     return result.status == dht::WriteResult::Status::saved && result.refusals.empty();
   }
   dht::Version new_version() { return *world.run(guest->node->dht().take_version(record.id.key, deadline_of(*guest))); }
+  search::Stamp today() { return search::stamp_after({}, guest->host.clock()); }
   // Under a listing of a key of its own, which claims the stored geometry.
   bool has_listed(const search::NewRecord& altered) {
     const dht::Version version = new_version();
     dht::Batch batch;
     altered.add_to(batch, version);
-    add_listing(batch, search::PublisherKey({7}), record, version, {.label = {.name = std::to_string(++names)}});
+    add_listing(batch, search::PublisherKey({7}), record, version,
+                {.label = {.name = std::to_string(++names)}, .date = today()});
     return has_saved(std::move(batch));
   }
   // Over all holders.
@@ -170,7 +172,7 @@ TEST_F(GuestWrites, AFirstPublishersFalseKeypointsDoNotBindTheNext) {
   const search::NewRecord first = search::NewRecord::of(altered);
   dht::Batch batch;
   first.add_to(batch, version);
-  add_listing(batch, search::PublisherKey({7}), first, version, {});
+  add_listing(batch, search::PublisherKey({7}), first, version, {.date = today()});
   ASSERT_TRUE(has_saved(std::move(batch)));
   ASSERT_TRUE(publishes(peers[0], image));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sound_postings(), all_postings), "sound_postings");

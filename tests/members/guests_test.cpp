@@ -2,6 +2,7 @@
 #include "dht/gossip/fact_store.h"
 #include "dht/routing.pb.h"
 #include "search/forks/notices.h"
+#include "search/records/statement.h"
 #include "tests/members/community.h"
 #include "tests/open_bug.h"
 
@@ -159,6 +160,29 @@ TEST_F(Guests, HoldersRefuseWhatARoleDoesNotAllow) {
   EXPECT_TRUE(imports(peers[1]));
   EXPECT_TRUE(asks(publisher, peers[0], search::HandInNotices::kNotice));
   EXPECT_FALSE(asks(searcher, peers[0], search::HandInNotices::kNotice));
+}
+
+TEST_F(Guests, CannotBringOldDates) {
+  found(4);
+  Peer& guest = guest_who_may(Role::publish);
+  const auto soon = [](Peer& peer) { return peer.host.clock().now() + 10s; };
+  const auto record = search::NewRecord::of({.descriptors = {{1, 2, 3}}});
+  const search::Stamp long_ago{1000};
+  search::CopiedItem item;
+  record.add_to(item.entries, dht::Version{2});
+  search::add_listing(item.entries, key_number(2), record, dht::Version{2}, {.stamp = long_ago});
+  const auto date_after_restore_at = [&](Peer& peer) {
+    EXPECT_TRUE(world.run(peer.node->restorer().absorb(item, soon(peer))));
+    return world.run(peer.node->get(record.id, {}, soon(peer)))->listings.at(0).date;
+  };
+  // Of an epoch that has passed, and alone.
+  dht::Batch listing;
+  search::add_listing(listing, key_number(2), record, dht::Version{2}, {.stamp = long_ago, .leaves_thumbnail = true});
+  EXPECT_FALSE(world.run(guest.node->dht().write(listing, {.deadline = soon(guest)})).refusals.empty());
+  const search::Stamp before = search::stamp_after({}, guest.host.clock());
+  EXPECT_GE(date_after_restore_at(guest), before);
+  EXPECT_EQ(date_after_restore_at(peers[0]), long_ago);
+  EXPECT_EQ(date_after_restore_at(guest), long_ago);
 }
 
 TEST_F(Guests, TheirNewsIsNotBelieved) {

@@ -4,6 +4,7 @@ import json
 import subprocess
 import tarfile
 from contextlib import contextmanager
+from datetime import datetime
 from pathlib import Path
 
 import pytest
@@ -13,6 +14,7 @@ from local_network import PROGRAM, Network, first_port, mosaic, running_network,
 from mosaic_client import Client
 
 REMOVED = {*REMOVED_IN_FILES, *REMOVED_IN_LOG}
+WITH_STAMPS = {"f5658c8b", "ad6085a2"}
 
 
 @contextmanager
@@ -61,7 +63,8 @@ def assert_whole(network, ids):
         assert b"\nmosaic_disk_damage_total 0\n" in peer.request("GET", "/metrics").body
 
 
-def test_released_folders_open_whole_and_take_more(network):
+def test_released_folders_open_whole_and_take_more(network, request):
+    began = datetime.now()
     facts = json.loads((network.folder / "facts.json").read_text())
     ids = facts["ids"]
     assert len(ids) == IN_LOG.stop
@@ -78,6 +81,15 @@ def test_released_folders_open_whole_and_take_more(network):
     network.cluster("down")
     network.cluster("up")
     assert_whole(network, ids)
+
+    # An old listing is not dated by the upgrade, nor by an edit.
+    old = next(image for image in range(IN_LOG.stop) if image not in REMOVED)
+    client.edit(ids[old], name=label_of(old)["name"], title="edited")
+    assert len(client.search(ids[-1], since=began).results) == 1
+    assert client.search(ids[old], since=began).results == []
+    assert (client.get(ids[old])[0].published_at is not None) == (
+        request.node.callspec.params["network"] in WITH_STAMPS
+    )
 
 
 @pytest.mark.parametrize("network", ["0.1.0", "96fc6b6"], indirect=True)

@@ -2,31 +2,20 @@
 
 import http.client
 import json
-import re
-import threading
 from contextlib import closing
 from dataclasses import replace
-from functools import partial
-from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 from browsing import Page
 from paintings import mirrored, paint, village
 from selenium.webdriver.support.select import Select
+from website import write_manuals_page
 from writing import release_write
 
 from local_network import REPOSITORY, another_publisher, mosaic
 from mosaic_client import Client
 
 MARKUP = "<b>Village</b>"
-
-
-@pytest.fixture
-def site(tmp_path):
-    with ThreadingHTTPServer(("127.0.0.1", 0), partial(SimpleHTTPRequestHandler, directory=tmp_path)) as server:
-        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
-        yield f"http://127.0.0.1:{server.server_port}"
-        server.shutdown()
 
 
 @pytest.fixture
@@ -52,8 +41,7 @@ def ask(peer, method, target, **headers):
 
 @pytest.fixture
 def manuals_page(browser, public, site, tmp_path):
-    example = re.search(r"```html\n(.*?)```", (REPOSITORY / "docs/website.md").read_text(), re.DOTALL)[1]
-    (tmp_path / "index.html").write_text(f"<main>{example.replace('https://search.museum.example', public.url)}</main>")
+    write_manuals_page(tmp_path, public.url)
     return Page(browser, replace(public, url=site))
 
 
@@ -119,7 +107,12 @@ def test_no_other_route_is_served_even_with_the_token(public, published):
         for method in routes[path].keys() - {"parameters"}
         if public.request(method.upper(), path.replace("{id}", published[1])).status != 404
     }
-    assert served == {("post", "/v1/search"), ("get", "/v1/images/{id}"), ("get", "/v1/images/{id}/thumbnail")}
+    assert served == {
+        ("post", "/v1/search"),
+        ("get", "/v1/images/{id}"),
+        ("get", "/v1/images/{id}/thumbnail"),
+        ("get", "/v1/profile"),
+    }
     assert public.request("POST", f"/v1/search?id={published[1]}&exhaustive=true").status == 400
     assert public.request("POST", "/v1/search", bytes(33 << 20), "image/jpeg").status == 413
 
@@ -171,6 +164,11 @@ def test_a_visitors_slow_uploads_take_only_four_places(public):
     [
         (["--allow-origin", "https://museum.example"], "needs --public-http"),
         (["--allow-origin", "museum.example", "--public-http", "127.0.0.1:0"], "such as https://"),
+        (["--public-rate", "5"], "need --public-http"),
+        (["--public-rate", "0", "--public-http", "127.0.0.1:0"], "--public-rate"),
+        (["--public-rate", "nan", "--public-http", "127.0.0.1:0"], "--public-rate"),
+        (["--public-publisher", "1fad0b58", "--public-http", "127.0.0.1:0"], "64 hexadecimal digits"),
+        (["--public-publisher", "", "--public-http", "127.0.0.1:0"], "64 hexadecimal digits"),
     ],
 )
 def test_a_mistaken_option_is_named(network, tmp_path, options, cause):

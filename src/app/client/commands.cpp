@@ -8,6 +8,7 @@
 #include "app/client/member_commands.h"
 #include "app/client/network_commands.h"
 #include "app/client/output.h"
+#include "app/client/profiles.h"
 
 namespace mosaic::app::client {
 namespace {
@@ -20,6 +21,7 @@ struct Arguments {
   SearchOptions search;
   copies::Options copies;
   RemoveOptions remove;
+  ProfileOptions profile;
   WordsOptions words;
   BackupOptions backup;
   RestoreOptions restore;
@@ -60,6 +62,11 @@ CLI::Option* add_ids(CLI::App& command, const std::string& name, std::set<search
       ->allow_extra_args(false);
 }
 
+// CLI11 would take an empty text for none.
+CLI::Option* add_text(CLI::App& command, const char* name, std::optional<std::string>& text, const char* help) {
+  return command.add_option_function<std::string>(name, [&text](const std::string& given) { text = given; }, help);
+}
+
 class Commands {
  public:
   explicit Commands(CLI::App& program) : program_(program) {}
@@ -76,13 +83,9 @@ class Commands {
     command.add_option("--name-prefix", options.name_prefix, "Put before every name, as in prints/");
     command.add_option("--folder", options.folder, "Publish the given files as a sync of this folder would")
         ->check(CLI::ExistingDirectory);
-    // CLI11 would take an empty text for none.
-    const auto add_text = [&](const char* name, std::optional<std::string>& text, const char* help) {
-      command.add_option_function<std::string>(name, [&text](const std::string& given) { text = given; }, help);
-    };
-    add_text("--title", options.label.title, "For every file without one in the manifest; \"\" clears it");
-    add_text("--url", options.label.url, "Likewise: where the picture can be seen");
-    add_text("--rights", options.label.rights, "Likewise: its licence");
+    add_text(command, "--title", options.label.title, "For every file without one in the manifest; \"\" clears it");
+    add_text(command, "--url", options.label.url, "Likewise: where the picture can be seen");
+    add_text(command, "--rights", options.label.rights, "Likewise: its licence");
     auto* manifest =
         command
             .add_option("--manifest", options.manifest, "CSV of the files to publish, with their title, url and rights")
@@ -137,7 +140,18 @@ class Commands {
     command.add_option("--deadline-ms", options.deadline_ms, "Answer by then, in part if need be")->type_name("MS");
     command.add_flag("--related", options.related, "Also other views of the subject, and pictures that share a motif");
     command.add_flag("--exhaustive", options.exhaustive, "Look up every word");
-    command.add_flag("--others-only", options.others_only, "Leave out your own listings");
+    auto* others = command.add_flag("--others-only", options.others_only, "Leave out your own listings");
+    command.add_flag("--mine", options.mine, "Only your own listings")->excludes(others);
+    command.add_option("--publisher", options.publishers, "Only this publisher's listings; it may be repeated")
+        ->type_name("KEY")
+        ->allow_extra_args(false);
+    command.add_option("--text", options.text, "Only listings with all these words in their title or name")
+        ->type_name("WORDS");
+    command.add_option("--rights", options.rights, "Only listings with this in their rights")->type_name("TEXT");
+    add_text(command, "--since", options.since, "Only listings from this day or time on, as 2024-05-17")
+        ->type_name("DATE");
+    command.add_flag("--profiles", options.profiles, "Wait for the publishers' profiles, and add them")
+        ->needs("--json");
     add_allowed_hosts(command, options.allowed_hosts);
     add_jobs(command, options.jobs);
   }
@@ -182,6 +196,18 @@ class Commands {
     list.add_option("--name", arguments.name, "Only the listings of this name");
     list.add_option("--publisher", arguments.publisher, "Another publisher's, by its 64 hexadecimal digits");
     list.add_flag("--csv", arguments.csv, "Print a manifest, which `publish --manifest` takes")->excludes("--json");
+  }
+
+  void add_profile() {
+    ProfileOptions& options = arguments_->profile;
+    CLI::App& command = add("profile", "Say who you are, or show what a publisher says of itself",
+                            [](const Arguments& given) { show_or_change_profile(given.peer, given.profile); });
+    auto* other = command.add_option("KEY", options.publisher, "Another publisher's 64 hexadecimal digits");
+    add_text(command, "--name", options.name, "Your name. Each text stays unless it is given, and \"\" clears it")
+        ->excludes(other);
+    add_text(command, "--url", options.url, "Your website")->excludes(other);
+    add_text(command, "--contact", options.contact, "How to reach you. Anyone who finds your pictures can read it")
+        ->excludes(other);
   }
 
   void add_backups() {
@@ -287,6 +313,7 @@ void add_client_commands(CLI::App& program) {
   commands.add_copies();
   commands.add_remove();
   commands.add_image_queries();
+  commands.add_profile();
   commands.add_backups();
   commands.add_network_commands();
 }

@@ -52,11 +52,17 @@ struct SearchOptions {
   std::string min_score;
   std::string region;
   std::string deadline_ms;
+  std::vector<std::string> publishers;
+  std::string text;
+  std::string rights;
+  std::optional<std::string> since;
   // Of a picture file. Zero means the first that shows something.
   uint32_t page = 0;
   bool exhaustive = false;
   bool related = false;
   bool others_only = false;
+  bool mine = false;
+  bool profiles = false;
   unsigned jobs = kSearchesAtATime;
 };
 

@@ -54,14 +54,19 @@ std::string printable(std::string_view bytes) {
 
 std::string shown(const Json& value) { return printable(value.is_string() ? value.get<std::string>() : value.dump()); }
 
-std::string describe_listing(const Json& listing) {
+std::string describe_texts(const Json& object, std::initializer_list<std::pair<const char*, const char*>> patterns) {
   std::string line;
-  for (const auto& [field, pattern] :
-       {std::pair{"name", "{}"}, {"title", "\"{}\""}, {"url", "<{}>"}, {"rights", "({})"}}) {
-    if (const std::string value = listing.value(field, ""); !value.empty()) {
+  for (const auto& [field, pattern] : patterns) {
+    if (const std::string value = object.value(field, ""); !value.empty()) {
       line += (line.empty() ? "" : "  ") + fmt::format(fmt::runtime(pattern), printable(value));
     }
   }
+  return line;
+}
+
+std::string describe_listing(const Json& listing) {
+  const std::string line =
+      describe_texts(listing, {{"name", "{}"}, {"title", "\"{}\""}, {"url", "<{}>"}, {"rights", "({})"}});
   return line.empty() ? "(no name)" : line;
 }
 

@@ -18,6 +18,8 @@ std::string decomposed(const std::string& text);
 std::string printable(std::string_view bytes);
 // A string without its quotes, or any other value as JSON, made printable.
 std::string shown(const Json& value);
+// Those of the object's fields that are not empty, each in its pattern, on one line.
+std::string describe_texts(const Json& object, std::initializer_list<std::pair<const char*, const char*>> patterns);
 // The name, title, link and rights that are not empty, on one line.
 std::string describe_listing(const Json& listing);
 // "1 file", "2 files".

@@ -24,8 +24,8 @@ constexpr auto kQuickestFailover = 900ms;
 
 bool is_ordered_write(const ClientRequest& request) {
   const auto is_target = [&](std::string_view route) { return request.target.starts_with(route); };
-  return request.method != "GET" &&
-         (is_target("/v1/images") || is_target("/v1/listings") || is_target("/v1/notes") || is_target("/v1/restore"));
+  return request.method != "GET" && (is_target("/v1/images") || is_target("/v1/listings") || is_target("/v1/notes") ||
+                                     is_target("/v1/profile") || is_target("/v1/restore"));
 }
 
 // These have a limit but no try's id, since comparing ids needs the ranges that `recover` is to rebuild.

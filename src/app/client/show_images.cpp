@@ -1,9 +1,12 @@
 #include <fmt/format.h>
 
+#include <list>
+
 #include "app/client/csv.h"
 #include "app/client/draft.h"
 #include "app/client/image_commands.h"
 #include "app/client/output.h"
+#include "app/client/profiles.h"
 #include "app/client/sync/former_listings.h"
 
 namespace mosaic::app::client {
@@ -57,6 +60,9 @@ Json with_all_listings(PeerClient& client, const std::string& target) {
     page["listings"].insert(page["listings"].begin(), image["listings"].begin(), image["listings"].end());
     image = std::move(page);
   }
+  std::list<Json> listings = image["listings"];
+  listings.sort([](const Json& a, const Json& b) { return a.value("published_at", "") < b.value("published_at", ""); });
+  image["listings"] = listings;
   return image;
 }
 
@@ -85,7 +91,7 @@ void show_image(const PeerOptions& peer, const std::filesystem::path& id_or_path
   const std::vector<search::ImageId> candidates = candidates_for({.path = id_or_path});
   PeerClient client(peer);
   const std::string target = target_of(client, {.path = id_or_path}, candidates);
-  const Json image = with_all_listings(client, target);
+  Json image = with_all_listings(client, target);
   if (!thumbnail_file.empty()) {
     write_file(thumbnail_file, client.download(target + "/thumbnail", "JPEG", is_whole_jpeg));
   }
@@ -93,10 +99,16 @@ void show_image(const PeerOptions& peer, const std::filesystem::path& id_or_path
   if (image["width"] > 0) {
     text += fmt::format(", {} x {} pixels", shown(image["width"]), shown(image["height"]));
   }
+  Profiles profiles;
   for (const Json& listing : image["listings"]) {
-    text += fmt::format("\n  {}  by {:.16}", describe_listing(listing), shown(listing["publisher"]));
+    profiles.note(listing);
   }
-  print_answer(peer, image, text + "\n");
+  profiles.read(peer);
+  for (const Json& listing : image["listings"]) {
+    text += fmt::format("\n  {}  {}", describe_listing(listing), profiles.describe_origin(listing));
+  }
+  profiles.add_to(image);
+  print_answer(peer, image, text + "\n" + profiles.legend());
 }
 
 void show_audit(const PeerOptions& peer, const std::filesystem::path& id_or_path) {

@@ -1,15 +1,23 @@
 #include "app/http/allowances.h"
 
+#include <cmath>
+
 namespace mosaic::app {
 namespace {
 
-constexpr Duration kSearchCost = 1s;
-constexpr Duration kReadCost = 20ms;
+constexpr int kReadsInASearch = 50;
+// A rested visitor may use up so much of its allowance at once.
 constexpr Duration kBurst = 30s;
-constexpr long kSearchesAtOnce = 4;
+// Over a phone's line an upload takes so long.
+constexpr double kSecondsOfASearch = 4;
 constexpr size_t kMostVisitors = 10'000;
 
 }  // namespace
+
+Allowances::Allowances(Clock& clock, double searches_a_second)
+    : clock_(clock),
+      search_cost_(duration_cast<Duration>(1s / searches_a_second)),
+      searches_at_once_(std::lround(kSecondsOfASearch * std::max(searches_a_second, 1.0))) {}
 
 Outcome<std::shared_ptr<void>> Allowances::admit(const HttpRequest& request, Kind kind) {
   const Time now = clock_.now();
@@ -19,8 +27,9 @@ Outcome<std::shared_ptr<void>> Allowances::admit(const HttpRequest& request, Kin
     return Failure{Failure::Kind::busy, "this peer has as many visitors as it can serve; try again shortly"};
   }
   Visitor& visitor = visitors_[name];
-  const Time paid_until = std::max(visitor.paid_until, now) + (kind == Kind::search ? kSearchCost : kReadCost);
-  if (paid_until > now + kBurst || (kind == Kind::search && visitor.searches.use_count() > kSearchesAtOnce)) {
+  const Time paid_until =
+      std::max(visitor.paid_until, now) + (search_cost_ / (kind == Kind::search ? 1 : kReadsInASearch));
+  if (paid_until > now + kBurst || (kind == Kind::search && visitor.searches.use_count() > searches_at_once_)) {
     return Failure{Failure::Kind::busy, "too many requests have come from your address; try again shortly"};
   }
   visitor.paid_until = paid_until;

@@ -13,7 +13,7 @@ class Allowances {
  public:
   enum class Kind : uint8_t { search, read };
 
-  explicit Allowances(Clock& clock) : clock_(clock) {}
+  Allowances(Clock& clock, double searches_a_second);
 
   // The request counts as under way for as long as the result is held. The failure is `busy`.
   Outcome<std::shared_ptr<void>> admit(const HttpRequest& request, Kind kind);
@@ -29,6 +29,8 @@ class Allowances {
   void forget_rested(Time now);
 
   Clock& clock_;
+  const Duration search_cost_;
+  const long searches_at_once_;
   std::map<std::string, Visitor> visitors_;
   Time next_sweep_{};
 };

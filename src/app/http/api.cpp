@@ -5,6 +5,7 @@
 #include <array>
 
 #include "app/http/member_routes.h"
+#include "app/http/profile_routes.h"
 #include "app/web/assets.h"
 #include "dht/directory/directory.h"
 #include "search/records/write_failures.h"
@@ -40,7 +41,8 @@ struct Route {
 
   bool changes_something() const { return needs_token && method != "GET"; }
   bool heeds_blocks() const {
-    return (needs_network && !changes_something()) || handler == publish_image || handler == edit_listing;
+    return (needs_network && !changes_something()) || handler == publish_image || handler == edit_listing ||
+           handler == edit_profile;
   }
 };
 
@@ -55,10 +57,12 @@ constexpr std::array kRoutes = {
     Route{.method = "POST",
           .path = "/v1/search",
           .handler = search_images,
-          .parameters = "k related deadline_ms exhaustive max_words min_score region exclude_publisher id page",
+          .parameters = "k related deadline_ms exhaustive max_words min_score region id page publisher mine "
+                        "exclude_publisher text rights since profiles",
           .time_limit = search::kDefaultSearchTime,
           .body = Body::image,
-          .public_parameters = "k related min_score region exclude_publisher id page"},
+          .public_parameters =
+              "k related min_score region id page publisher exclude_publisher text rights since profiles"},
     Route{.method = "GET",
           .path = "/v1/images/{id}/copies",
           .handler = find_copies,
@@ -112,6 +116,22 @@ constexpr std::array kRoutes = {
           .parameters = "name deadline_ms",
           .time_limit = kWriteTime,
           .needs_token = true},
+    Route{.method = "GET",
+          .path = "/v1/profile",
+          .handler = get_profile,
+          .parameters = "publisher deadline_ms",
+          .public_parameters = "publisher"},
+    Route{.method = "PATCH",
+          .path = "/v1/profile",
+          .handler = edit_profile,
+          .parameters = "name url contact deadline_ms",
+          .time_limit = kWriteTime,
+          .needs_token = true},
+    Route{.method = "GET",
+          .path = "/v1/profiles",
+          .handler = list_profiles,
+          .parameters = "publisher deadline_ms",
+          .most_at_once = 128},
     Route{.method = "GET",
           .path = "/v1/notes",
           .handler = get_notes,
@@ -248,7 +268,7 @@ Outcome<const Route*> find_route(const HttpRequest& request) {
     }
   }
   if (request.is_public && other_methods.empty()) {
-    return unknown_route("this port serves only searches, an image's listings and thumbnails");
+    return unknown_route("this port serves only searches, an image's listings and thumbnails, and profiles");
   }
   return unknown_route(other_methods.empty()
                            ? fmt::format("there is nothing at {:.200}; /openapi.json lists the routes", request.path)
@@ -373,6 +393,7 @@ Reply Api::dispatch(HttpRequest request, double client_share, bool* settles_try)
   Call call{
       .site = site_,
       .parameters = Parameters(request.query, request.is_public ? route.public_parameters.value() : route.parameters),
+      .shown = request.is_public ? site_.shown_in_public : search::ListingFilter(),
       .time_limit = route.time_limit,
       .proof = std::move(request.proof),
       .client_share = client_share};

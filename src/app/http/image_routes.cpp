@@ -3,16 +3,16 @@
 #include <cmath>
 #include <set>
 
+#include "app/http/dates.h"
+#include "app/http/filter_parameters.h"
 #include "app/http/json.h"
 #include "app/http/member_routes.h"
-#include "app/http/text.h"
+#include "app/http/profile_routes.h"
 #include "search/hex.h"
 
 namespace mosaic::app {
 
 namespace {
-
-using Extra = search::RecordQuery::Extra;
 
 // To four places, and never up to 1: only the identical image scores that.
 double shortened(double fraction) { return std::floor(fraction * 1e4) / 1e4; }
@@ -24,12 +24,21 @@ void add_label(Json& object, const search::Label& label) {
   object["rights"] = label.rights;
 }
 
+void add_date(Json& listing, search::Stamp date) {
+  if (date != search::Stamp::none) {
+    listing["published_at"] = date_text(date);
+  }
+}
+
 void add_listings(Json& image, const search::Record& record) {
+  std::vector<std::reference_wrapper<const search::Listing>> by_date(record.listings.begin(), record.listings.end());
+  std::ranges::sort(by_date, {}, [](const search::Listing& listing) { return std::pair(listing.date, &listing); });
   Json& described = image["listings"] = Json::array();
-  for (const search::Listing& listing : record.listings) {
+  for (const search::Listing& listing : by_date) {
     Json& object = described.emplace_back();
     add_label(object, listing.label);
     object["publisher"] = search::to_hex(bytes_of(listing.publisher));
+    add_date(object, listing.date);
   }
   if (record.has_more_listings) {
     image["more_listings"] = true;
@@ -89,6 +98,14 @@ Json describe(const search::SearchAnswer& answer) {
   return object;
 }
 
+std::vector<search::PublisherId> publishers_in(const search::SearchAnswer& answer) {
+  std::vector<search::PublisherId> publishers;
+  for (const search::SearchResult& result : answer.results) {
+    std::ranges::transform(result.record.listings, std::back_inserter(publishers), &search::Listing::publisher);
+  }
+  return publishers;
+}
+
 Outcome<HttpResponse> respond(const Outcome<search::Removal>& removal) {
   if (!removal) {
     return removal.failure();
@@ -98,10 +115,6 @@ Outcome<HttpResponse> respond(const Outcome<search::Removal>& removal) {
     answer["more_listings"] = true;
   }
   return saved_response(answer);
-}
-
-std::optional<search::PublisherId> read_publisher(Parameters& parameters, std::string_view name) {
-  return parameters.parsed(name, "a publisher's 64 hexadecimal digits", search::from_hex<search::PublisherId>);
 }
 
 std::optional<search::Rank> read_version(Parameters& parameters, std::string_view name) {
@@ -118,20 +131,12 @@ search::ListingEdit read_edit(Parameters& parameters) {
 }
 
 template <typename T>
-std::optional<std::set<T>> parse_list(std::string_view text) {
-  std::set<T> items;
-  do {
-    const std::optional<T> item = T::parse(take_until(text, ","));
-    if (!item || items.size() == search::kTombstonesAtOnce) {
-      return std::nullopt;
-    }
-    items.insert(*item);
-  } while (!text.empty());
-  return items;
+std::optional<std::set<T>> parse_some(std::string_view text) {
+  return parse_list(text, search::kTombstonesAtOnce, T::parse);
 }
 
 std::optional<std::set<search::Rank>> parse_versions(std::string_view text) {
-  return text.empty() ? std::set<search::Rank>() : parse_list<search::Rank>(text);
+  return text.empty() ? std::set<search::Rank>() : parse_some<search::Rank>(text);
 }
 
 std::optional<std::set<search::Rank>> read_seen(Parameters& parameters) {
@@ -194,7 +199,7 @@ Reply publish_image(Call call) {
   edit.unless_removed = call.parameters.flag("unless_removed") || edit.unless_removed_after;
   auto only = call.parameters.parsed("replaces",
                                      fmt::format("1 to {} images' ids, separated by commas", search::kTombstonesAtOnce),
-                                     parse_list<search::ImageId>);
+                                     parse_some<search::ImageId>);
   edit.seen = read_seen(call.parameters);
   const bool replace = call.parameters.flag("replace") || only;
   if (call.parameters.failure()) {
@@ -281,7 +286,9 @@ Reply search_images(Call call) {
   if (options.region && options.region->is_all_of_picture()) {
     options.region.reset();
   }
-  options.filter.excluded_publisher = read_publisher(parameters, "exclude_publisher");
+  options.filter = read_filter(call);
+  const bool wants_profiles = parameters.flag("profiles");
+  const Time deadline = call.deadline();
   const auto id = parameters.parsed("id", "an image's 32 hexadecimal digits", search::ImageId::parse);
   if (parameters.failure()) {
     co_return *parameters.failure();
@@ -304,7 +311,11 @@ Reply search_images(Call call) {
   if (!answer) {
     co_return answer.failure();
   }
-  co_return json_response(with_paging(describe(*answer), paging));
+  Json described = with_paging(describe(*answer), paging);
+  if (wants_profiles) {
+    described["profiles"] = co_await profiles_of(publishers_in(*answer), &call.site, deadline);
+  }
+  co_return json_response(described);
 }
 
 Reply find_copies(Call call) {
@@ -345,6 +356,7 @@ Reply find_copies(Call call) {
 
 Reply get_image(Call call) {
   search::RecordQuery query = search::RecordQuery::of(call.id);
+  query.filter = &call.shown;
   query.after = call.parameters.text("after");
   if (!query.after.value_or("").empty()) {
     const auto slot =
@@ -358,7 +370,8 @@ Reply get_image(Call call) {
   Outcome<search::Record> record = co_await call.site.node.get_live(query, deadline);
   if (!record && record.failure().kind == Failure::Kind::not_found && !query.after.value_or("").empty()) {
     // Only the listings of this page may have gone.
-    record = co_await call.site.node.get(call.id, Extra::none, deadline);
+    query.after.reset();
+    record = co_await call.site.node.get_live(query, deadline);
     if (record) {
       record->listings.clear();
       record->has_more_listings = false;
@@ -424,11 +437,14 @@ Reply get_own_listings(Call call) {
 
 Reply get_thumbnail(Call call) {
   const std::optional<search::PublisherId> publisher = read_publisher(call.parameters, "publisher");
+  if (publisher) {
+    require_shown(call, *publisher);
+  }
   if (call.parameters.failure()) {
     co_return *call.parameters.failure();
   }
   Outcome<std::string> thumbnail =
-      co_await call.site.node.thumbnail(call.id, publisher, call.parameters.text("name"), call.deadline());
+      co_await call.site.node.thumbnail(call.id, publisher, call.parameters.text("name"), call.deadline(), call.shown);
   if (!thumbnail) {
     co_return thumbnail.failure();
   }
@@ -491,6 +507,7 @@ Reply list_listings(Call call) {
     Json& object = listings.emplace_back();
     object["id"] = item.id.text();
     add_label(object, item.label);
+    add_date(object, item.date);
     if (query.items == Items::removals) {
       object["name_tag"] = search::to_hex(bytes_of(item.name));
     }

@@ -5,7 +5,6 @@
 #include <boost/beast/websocket/detail/utf8_checker.hpp>
 #include <charconv>
 
-#include "app/http/text.h"
 #include "search/hex.h"
 
 namespace mosaic::app {
@@ -68,19 +67,19 @@ Parameters::Parameters(std::string_view query, std::string_view known) : known_(
     if (name && value) {
       add(*name, *value);
     } else {
-      fail("the URL has a % that two hexadecimal digits do not follow; write a percent sign as %25");
+      fail(bad_request("the URL has a % that two hexadecimal digits do not follow; write a percent sign as %25"));
     }
   }
 }
 
 void Parameters::add(const std::string& name, std::string_view value) {
   if (!is_text(name) || !is_text(value)) {
-    fail("parameters must be UTF-8 text without NUL characters");
+    fail(bad_request("parameters must be UTF-8 text without NUL characters"));
   } else if (!lists(known_, name)) {
-    fail(fmt::format("there is no parameter '{:.64}' here; this request takes: {}", name,
-                     known_.empty() ? "none" : known_));
+    fail(bad_request(fmt::format("there is no parameter '{:.64}' here; this request takes: {}", name,
+                                 known_.empty() ? "none" : known_)));
   } else if (!values_.try_emplace(name, value).second) {
-    fail(name + " is given twice");
+    fail(bad_request(name + " is given twice" + (name == "publisher" ? "; separate several keys by commas" : "")));
   }
 }
 
@@ -109,9 +108,9 @@ bool Parameters::flag(std::string_view name) {
   return parsed(name, "true or false", parse).value_or(false);
 }
 
-void Parameters::fail(std::string message) {
+void Parameters::fail(Failure failure) {
   if (!failure_) {
-    failure_ = bad_request(std::move(message));
+    failure_ = std::move(failure);
   }
 }
 

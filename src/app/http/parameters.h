@@ -3,10 +3,12 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 
 #include "app/http/message.h"
+#include "app/http/text.h"
 #include "vision/region.h"
 
 namespace mosaic::app {
@@ -34,16 +36,15 @@ class Parameters {
     }
     auto value = parse(found->second);
     if (!value) {
-      fail(std::string(name) + " must be " + std::string(expected));
+      fail(bad_request(std::string(name) + " must be " + std::string(expected)));
     }
     return value;
   }
 
+  void fail(Failure failure);
   const std::optional<Failure>& failure() const { return failure_; }
 
  private:
-  void fail(std::string message);
-
   std::string_view known_;
   std::map<std::string, std::string, std::less<>> values_;
   std::optional<Failure> failure_;
@@ -52,6 +53,20 @@ class Parameters {
 std::optional<uint64_t> parse_integer(std::string_view text, uint64_t least, uint64_t most);
 // A number from 0 to 1.
 std::optional<double> parse_fraction(std::string_view text);
+// From one to `most` items, separated by commas. `parse` returns an optional.
+template <typename Parse>
+auto parse_list(std::string_view text, size_t most, Parse parse) {
+  using Items = std::set<typename decltype(parse(text))::value_type>;
+  Items items;
+  do {
+    const auto item = parse(take_until(text, ","));
+    if (!item || items.size() == most) {
+      return std::optional<Items>();
+    }
+    items.insert(*item);
+  } while (!text.empty());
+  return std::optional(std::move(items));
+}
 // x,y,width,height. It may reach beyond the picture.
 std::optional<vision::Region> parse_region(std::string_view text);
 

@@ -11,14 +11,15 @@ namespace mosaic::app {
 // A page's URL as browsers give it in `Origin`, or "*". Throws std::runtime_error.
 std::string origin_of(std::string_view url);
 
-// The part of the interface that is open to anyone: searches, an image's listings, thumbnails and the search page.
+// The part of the interface that is open to anyone: searches, an image's listings, thumbnails, profiles and the search
+// page.
 class PublicApi final : public HttpService {
  public:
   static HttpLimits limits(size_t most_connections);
 
-  // Pages of these `origins` may use it too.
-  PublicApi(Api& api, Clock& clock, std::vector<std::string> origins)
-      : api_(api), origins_(std::move(origins)), allowances_(clock) {}
+  // Pages of these `origins` may use it too. The rate is each visitor's.
+  PublicApi(Api& api, Clock& clock, std::vector<std::string> origins, double searches_a_second)
+      : api_(api), origins_(std::move(origins)), allowances_(clock, searches_a_second) {}
 
   Outcome<BodyLimit> screen(HttpRequest& request) override;
   Task<HttpResponse> answer(HttpRequest request) override;

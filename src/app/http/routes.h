@@ -27,6 +27,8 @@ struct Site {
   HealthWatch& health;
   ImageReader& images;
   search::NodeOptions options;
+  // The listings that the public port shows.
+  search::ListingFilter shown_in_public;
   // Whether publishes through this peer keep their thumbnails.
   bool thumbnails = true;
   // Ends the peer.
@@ -45,6 +47,8 @@ struct Site {
 struct Call {
   Site& site;
   Parameters parameters;
+  // The listings that its port shows.
+  search::ListingFilter shown;
   // For routes with an id in their path.
   search::ImageId id;
   // For routes that take an image. Nothing if a search names a stored one instead.

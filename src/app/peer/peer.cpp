@@ -158,6 +158,9 @@ std::vector<std::string> choose_origins(const PeerSettings& settings) {
   if (settings.public_http.empty() && !settings.allowed_origins.empty()) {
     throw std::runtime_error("--allow-origin needs --public-http, since other sites may use only that address");
   }
+  if (settings.public_http.empty() && (!settings.public_publishers.empty() || settings.public_rate)) {
+    throw std::runtime_error("--public-publisher and --public-rate need --public-http, and apply only to that address");
+  }
   std::vector<std::string> origins;
   std::ranges::transform(settings.allowed_origins, std::back_inserter(origins), origin_of);
   return origins;
@@ -432,10 +435,20 @@ std::optional<NextRun> run_once(PeerSettings settings, bool stands_by, Router& r
       runtime.log.warn(fmt::format("{}. Delete the data folder, or a restart will join again", error.what()));
     }
   };
-  Api api({runtime, node, duties, probes, health, images, options, !settings.no_thumbnails, end, note_leaving,
+  Api api({runtime,
+           node,
+           duties,
+           probes,
+           health,
+           images,
+           options,
+           {.publishers = settings.public_publishers},
+           !settings.no_thumbnails,
+           end,
+           note_leaving,
            process.datagrams_sent()},
           std::move(access));
-  PublicApi public_api(api, runtime.clock, std::move(origins));
+  PublicApi public_api(api, runtime.clock, std::move(origins), settings.public_rate.value_or(1));
   TaskScope tasks;
   on_signal = [&] {
     must_end = true;

@@ -23,6 +23,10 @@ struct PeerSettings {
   std::vector<std::string> http_names;
   std::string public_http;
   std::vector<std::string> allowed_origins;
+  // Empty for all.
+  std::set<search::PublisherId> public_publishers;
+  // Each visitor's searches a second.
+  std::optional<double> public_rate;
   std::string invite;
   std::optional<members::PublicKey> first_steward;
   std::filesystem::path token_file;

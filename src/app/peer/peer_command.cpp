@@ -177,6 +177,29 @@ void add_address_options(CLI::App& command, PeerSettings& settings) {
   command
       .add_option("--allow-origin", settings.allowed_origins, "A site whose pages may use --public-http, or * for all")
       ->type_name("URL");
+  const auto take_publishers = [&settings](const std::vector<std::string>& keys) {
+    for (const std::string& key : keys) {
+      const auto publisher = search::from_hex<search::PublisherId>(key);
+      if (!publisher || keys.size() > search::ListingFilter::kMaxPublishers) {
+        throw CLI::ValidationError(fmt::format(
+            "--public-publisher takes up to {} keys of 64 hexadecimal digits, as `mosaic key show` prints them",
+            search::ListingFilter::kMaxPublishers));
+      }
+      settings.public_publishers.insert(*publisher);
+    }
+  };
+  command
+      .add_option_function<std::vector<std::string>>("--public-publisher", take_publishers,
+                                                     "--public-http shows only such publishers (default: all)")
+      ->type_name("KEY");
+  const auto take_rate = [&settings](double rate) {
+    if (const bool is_rate = rate >= 0.1 && rate <= 1000; !is_rate) {
+      throw CLI::ValidationError("--public-rate takes searches a second, from 0.1 to 1000");
+    }
+    settings.public_rate = rate;
+  };
+  command.add_option_function<double>("--public-rate", take_rate, "Searches a second for each visitor (default: 1)")
+      ->type_name("N");
 }
 
 void add_place_options(CLI::App& command, PeerSettings& settings) {

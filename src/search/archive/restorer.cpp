@@ -184,7 +184,8 @@ Task<Outcome<Absorbed>> Restorer::bring_back(CopiedItem item, const PublisherKey
                 {.label = label,
                  .thumbnail = withdraws_thumbnails ? "" : listing.thumbnail,
                  .stamp = stamp,
-                 .withdrawal_stamp = stamp});
+                 .withdrawal_stamp = stamp,
+                 .date = date_of(listing.statement)});
     const Outcome<Absorbed> absorbed = co_await absorb(std::move(anew), limit.deadline, mode);
     if (!absorbed) {
       co_return absorbed;

@@ -52,9 +52,12 @@ bool keeps_the_image(const dht::Entry& part, ImageId id, layout::Tag publisher, 
 bool is_allowed(const dht::Entry& entry, const dht::Batch& write, dht::Dht& dht, storage::DiskStore& store) {
   const char kind = entry.name.front();
   if (kind == layout::kListingKind) {
-    // Only a holder's merge gives a listing another version than it was signed with.
+    // Only a holder's merge gives a listing another version than it was signed with. And the date of one from an
+    // earlier epoch is not checked.
     const std::optional<wire::Statement> statement = parse_statement(entry.value);
-    return !statement || statement->removed() || statement->signed_version() == 0;
+    return !statement || statement->removed() ||
+           (statement->signed_version() == 0 && (dht::epoch_of(entry.version) == dht.leads(entry.key) ||
+                                                 store.version_of(entry.key, entry.name) >= entry.version));
   }
   const std::optional<layout::ParsedName> name = layout::parse_name(entry);
   if (!dht.leads(entry.key) || entry.version >= dht.next_version(entry.key)) {

@@ -62,21 +62,23 @@ std::optional<Failure> check_limits(const std::vector<Note>& notes) {
 }  // namespace
 
 Notes::Notes(Clock& clock, dht::Dht& dht, storage::DiskStore& store, const PublisherSeed& seed)
-    : clock_(clock), dht_(dht), sealer_(seed) {
+    : clock_(clock), dht_(dht), sealer_(seed), public_sealer_(seed, Readers::all) {
   dht.add_write_guard([&store](const dht::Entry& entry) { return object_to_note(store, entry); });
   dht.reads().serve(kNoteService,
                     {.answer = std::bind_front(answer_with_notes, std::ref(store)), .must_be_confirmed = true});
 }
 
-Task<std::optional<Failure>> Notes::put(std::vector<Note> notes, WriteLimit limit) {
+Task<std::optional<Failure>> Notes::put(std::vector<Note> notes, WriteLimit limit, Readers readers) {
   if (std::optional<Failure> failure = check_limits(notes)) {
     co_return failure;
   }
   const auto stamp = static_cast<uint64_t>(std::max(clock_.exact_calendar_time().time_since_epoch(), 0us) / 1ms);
   std::map<dht::Key, Drafts> shards;
+  const NoteSealer& sealer = readers == Readers::all ? public_sealer_ : sealer_;
   for (Note& note : notes) {
-    const NoteName name = sealer_.name_of(note.kind, note.key);
-    shards[name.key(sealer_.publisher())][std::string(bytes_of(name))] = {sealer_.seal(note, stamp), std::move(note)};
+    const NoteName name = sealer.name_of(note.kind, note.key);
+    shards[name.key(sealer.publisher())][std::string(bytes_of(name))] = {sealer.seal(note, stamp), std::move(note),
+                                                                         &sealer};
   }
   const Outcome<size_t> saved = co_await save_all(std::move(shards), std::move(limit));
   co_return saved ? std::nullopt : std::optional(saved.failure());
@@ -172,7 +174,7 @@ dht::Batch Notes::pass_or_yield(Drafts& drafts, const dht::Batch& later) const {
   for (const dht::Entry& stored : later) {
     const auto draft = drafts.find(std::string(stored.name));
     if (draft != drafts.end() && draft->second.note) {
-      draft->second.sealed = sealer_.seal(*draft->second.note, NoteRank::of(stored.value).stamp + 1);
+      draft->second.sealed = draft->second.sealer->seal(*draft->second.note, NoteRank::of(stored.value).stamp + 1);
     } else {
       winners.add(stored);
     }
@@ -180,16 +182,16 @@ dht::Batch Notes::pass_or_yield(Drafts& drafts, const dht::Batch& later) const {
   return winners;
 }
 
-Task<Outcome<NotePage>> Notes::find(std::string kind, std::string key, Time deadline) {
-  const NoteQuestion question{sealer_.name_of(kind, key)};
+Task<Outcome<NotePage>> Notes::find(NoteSealer sealer, std::string kind, std::string key, Time deadline) {
+  const NoteQuestion question{sealer.name_of(kind, key)};
   const std::optional<std::string> bytes = co_await dht_.reads().read(
-      kNoteService, question.name.key(sealer_.publisher()), std::string(bytes_of(question)), deadline);
+      kNoteService, question.name.key(sealer.publisher()), std::string(bytes_of(question)), deadline);
   const std::optional<ShardAnswer> answer = ShardAnswer::parse(bytes);
   if (!answer) {
     co_return unread_notes();
   }
   NotePage page;
-  answer->add_to(page, sealer_, kind);
+  answer->add_to(page, sealer, kind);
   co_return page;
 }
 

@@ -31,13 +31,16 @@ class Notes {
   Notes(Clock& clock, dht::Dht& dht, storage::DiskStore& store, const PublisherSeed& seed);
 
   // Nothing once all are saved. It never overrides a later write that succeeded. Of two with one key, the last counts.
-  Task<std::optional<Failure>> put(std::vector<Note> notes, WriteLimit limit);
+  Task<std::optional<Failure>> put(std::vector<Note> notes, WriteLimit limit, Readers readers = Readers::its_publisher);
   // Merges any publishers' entries from a backup or from another past, by rank: their versions do not matter. Returns
   // how many of them now stand. The others are outranked, or are no genuine notes.
   Task<Outcome<size_t>> absorb(dht::Batch entries, Time deadline);
 
   // A page with that note, if there is one.
-  Task<Outcome<NotePage>> find(std::string kind, std::string key, Time deadline);
+  Task<Outcome<NotePage>> find(std::string kind, std::string key, Time deadline) {
+    return find(sealer_, std::move(kind), std::move(key), deadline);
+  }
+  Task<Outcome<NotePage>> find(NoteSealer sealer, std::string kind, std::string key, Time deadline);
   // The order is arbitrary, but the same on every peer. At the deadline the page ends with what has been read, and
   // only one that has made no progress is `busy`.
   Task<Outcome<NotePage>> list(std::string kind, NoteHash after, Time deadline);
@@ -47,6 +50,7 @@ class Notes {
     std::string sealed;
     // Only a new note can be sealed again, to pass a stored one.
     std::optional<Note> note;
+    const NoteSealer* sealer = nullptr;
   };
   // By entry name.
   using Drafts = std::map<std::string, Draft>;
@@ -60,6 +64,7 @@ class Notes {
   Clock& clock_;
   dht::Dht& dht_;
   NoteSealer sealer_;
+  NoteSealer public_sealer_;
 };
 
 }  // namespace mosaic::search

@@ -54,17 +54,28 @@ std::optional<PublisherId> publisher_of_note(const dht::Entry& entry) {
     return std::nullopt;
   }
   const std::string_view after_signature = entry.value.substr(crypto_sign_BYTES);
-  const PublisherId publisher = ByteReader(after_signature).read<Header>().publisher;
+  const PublisherId publisher = author_of_note(entry.value);
   const bool is_genuine =
       ByteReader(entry.name).read<NoteName>().key(publisher) == entry.key &&
       is_signed_by(publisher, signed_message(entry.name, after_signature), entry.value.substr(0, crypto_sign_BYTES));
   return is_genuine ? std::optional(publisher) : std::nullopt;
 }
 
-NoteSealer::NoteSealer(const PublisherSeed& seed) : signer_(seed) {
+PublisherId author_of_note(std::string_view sealed) {
+  ByteReader reader(sealed);
+  reader.take(crypto_sign_BYTES);
+  return reader.read<Header>().publisher;
+}
+
+NoteSealer::NoteSealer(const PublisherSeed& seed, Readers readers)
+    : NoteSealer(PublisherKey(seed).id(), readers == Readers::all ? PublisherKey(seed).id() : seed) {
+  signer_.emplace(seed);
+}
+
+NoteSealer::NoteSealer(const PublisherId& publisher, const Secret& source) : publisher_(publisher) {
   uint64_t number = 0;
   for (Secret* secret : {&naming_secret_, &nonce_secret_, &cipher_secret_}) {
-    crypto_kdf_derive_from_key(secret->data(), secret->size(), ++number, "mosnotes", seed.data());
+    crypto_kdf_derive_from_key(secret->data(), secret->size(), ++number, "mosnotes", source.data());
   }
 }
 
@@ -83,11 +94,11 @@ std::string NoteSealer::seal(const Note& note, uint64_t stamp) const {
   crypto_secretbox_easy(reinterpret_cast<uint8_t*>(cipher.data()), unsigned_bytes(plain), plain.size(),
                         header.nonce.data(), cipher_secret_.data());
   const std::string after_signature = std::string(bytes_of(header)) + cipher;
-  return signer_.sign(signed_message(name, after_signature)) + after_signature;
+  return signer_.value().sign(signed_message(name, after_signature)) + after_signature;
 }
 
 std::optional<Note> NoteSealer::open(std::string_view kind, const dht::Entry& entry) const {
-  if (entry.value.size() <= kLeastSealedBytes) {
+  if (entry.value.size() <= kLeastSealedBytes || author_of_note(entry.value) != publisher_) {
     return std::nullopt;
   }
   ByteReader sealed(entry.value.substr(crypto_sign_BYTES));

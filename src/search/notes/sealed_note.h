@@ -58,11 +58,19 @@ struct NoteRank {
 // Nothing unless the entry is a note that this publisher signed, under its right key and name.
 std::optional<PublisherId> publisher_of_note(const dht::Entry& entry);
 
+// It checks no signature.
+PublisherId author_of_note(std::string_view sealed);
+
+// Who can find and open a note. The two sorts never share a name.
+enum class Readers : uint8_t { its_publisher, all };
+
 class NoteSealer {
  public:
-  explicit NoteSealer(const PublisherSeed& seed);
+  explicit NoteSealer(const PublisherSeed& seed, Readers readers = Readers::its_publisher);
+  // For that publisher's notes to all. It cannot seal.
+  static NoteSealer for_reading(const PublisherId& publisher) { return {publisher, publisher}; }
 
-  const PublisherId& publisher() const { return signer_.id(); }
+  const PublisherId& publisher() const { return publisher_; }
   NoteName name_of(std::string_view kind, std::string_view key) const;
   // The value of the note's entry. REQUIRES: the note is within its limits.
   std::string seal(const Note& note, uint64_t stamp) const;
@@ -72,7 +80,10 @@ class NoteSealer {
  private:
   using Secret = std::array<uint8_t, 32>;
 
-  PublisherKey signer_;
+  NoteSealer(const PublisherId& publisher, const Secret& source);
+
+  PublisherId publisher_;
+  std::optional<PublisherKey> signer_;
   Secret naming_secret_{};
   Secret nonce_secret_{};
   Secret cipher_secret_{};

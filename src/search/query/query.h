@@ -51,7 +51,7 @@ struct SearchOptions {
     if (blocks != nullptr) {
       blocks->apply_to(record);
     }
-    std::erase_if(record.listings, [this](const Listing& listing) { return !filter.passes(listing); });
+    filter.apply_to(record);
   }
 };
 

@@ -70,6 +70,7 @@ Task<wire::AbsorbReply> Absorber::serve(wire::AbsorbRequest request) {
   if (!offer) {
     co_return reply;
   }
+  offer->has_vouched_dates = offer->has_vouched_dates && !request.is_from_guest();
   const ImageId id = offer->id;
   if (!dht_.leads(id.key)) {
     reply.set_route(dht_.directory().describe_route(id.key));

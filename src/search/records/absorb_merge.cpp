@@ -46,12 +46,23 @@ void heed_removal(LooseStatement& survivor, const LooseStatement& other) {
   }
 }
 
+// The earlier, unless a removal may have come between their publishes. The withdrawal of the second then has its stamp.
+Stamp common_date(const LooseStatement& one, const LooseStatement& other) {
+  const auto [first, second] =
+      std::minmax(one, other, [](const auto& a, const auto& b) { return compare_fates(a, b) < 0; });
+  const bool is_new =
+      compare_fates(first, second) < 0 && Stamp{second.statement.withdrawal_stamp()} > first.rank_of_fate().stamp;
+  return is_new ? date_of(second.statement) : std::min(date_of(one.statement), date_of(other.statement));
+}
+
 // The later listing's writer may not have known of a publish, an edit or a withdrawal on the other side.
 LooseStatement combine(LooseStatement later, const LooseStatement& earlier) {
+  const Stamp date = common_date(later, earlier);
   if (compare_fates(earlier, later) > 0) {
     *later.statement.mutable_published() = encode_rank(earlier.rank_of_fate());
     later.statement.set_past(earlier.statement.past());
   }
+  set_date(later.statement, date);
   const LooseStatement& decider = withdrawal_stamp_of(earlier) > withdrawal_stamp_of(later) ? earlier : later;
   const bool is_withdrawn = decider.is_withdrawn();
   later.statement.set_withdrawal_stamp(decider.statement.withdrawal_stamp());

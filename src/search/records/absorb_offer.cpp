@@ -66,8 +66,12 @@ std::optional<Offer> parse_record(const dht::Batch& entries, uint64_t lineage) {
 
 std::optional<Offer> Offer::parse(const CopiedItem& item) {
   const dht::Entry first = *item.entries.begin();
-  return parse_record(first.name.starts_with(layout::kCatalogueKind) ? record_behind(first) : item.entries,
-                      item.lineage);
+  const bool is_of_catalogue = first.name.starts_with(layout::kCatalogueKind);
+  std::optional<Offer> offer = parse_record(is_of_catalogue ? record_behind(first) : item.entries, item.lineage);
+  if (offer) {
+    offer->has_vouched_dates = !is_of_catalogue;
+  }
+  return offer;
 }
 
 }  // namespace mosaic::search

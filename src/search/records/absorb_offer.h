@@ -19,6 +19,8 @@ struct Offer {
   std::set<layout::Tag> publishers;
   // Without a filing.
   std::optional<NewRecord> record;
+  // A guest can write any date into an archive or into its catalogue.
+  bool has_vouched_dates = false;
 
   // Nothing if it is of several records, or has a part that is malformed or not signed by its publisher.
   static std::optional<Offer> parse(const CopiedItem& item);

@@ -5,6 +5,7 @@
 
 #include "dht/consensus/lineage.h"
 #include "search/records/catalogue_entry.h"
+#include "search/records/dates.h"
 #include "search/records/filing_choice.h"
 #include "search/records/outlived_removal.h"
 
@@ -126,7 +127,10 @@ dht::Batch AbsorbRun::missing_from(const CatalogueEntries& catalogue) const {
 AbsorbRun::Plan AbsorbRun::make_plan() const {
   Plan plan{.record = StoredRecord::read_for(store_, offer_.id, offer_.publishers)};
   const LooseStatements stored = read_stored(plan.record);
-  Merged merged = merge(merge(stored, in_catalogues_).statements, offer_.statements);
+  const LooseStatements offered =
+      offer_.has_vouched_dates ? offer_.statements : with_believable_dates(offer_.statements, stored, present_);
+  const LooseStatements listed = with_believable_dates(in_catalogues_, merge(stored, offered).statements, present_);
+  Merged merged = merge(merge(stored, listed).statements, offered);
   plan.wanted = std::move(merged.statements);
   plan.counts.undecided = merged.undecided;
   choose_parts(plan);

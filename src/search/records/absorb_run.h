@@ -73,6 +73,8 @@ class AbsorbRun {
   index::Index& index_;
   Offer offer_;
   Time deadline_;
+  // The date of a listing that nobody vouches for.
+  const Stamp present_ = stamp_after(Stamp::none, clock_);
   LooseStatements in_catalogues_;
   size_t undecided_by_catalogues_ = 0;
   dht::Version reserved_ = dht::Version::none;

@@ -8,6 +8,7 @@
 #include "search/hex.h"
 #include "search/records/catalogue_entry.h"
 #include "search/records/records.pb.h"
+#include "search/records/statement.h"
 
 namespace mosaic::search {
 
@@ -68,6 +69,7 @@ wire::CatalogueAnswer read_shard(storage::DiskStore& store, dht::Key key, const 
   }
   size_t bytes = 0;
   size_t scanned = 0;
+  const bool are_listed = question.prefix().starts_with(layout::kCatalogueKind) && !question.removals();
   store.scan(key, std::max(question.prefix(), question.after() + '\0'), key, [&](const dht::Entry& entry) {
     if (!entry.name.starts_with(question.prefix())) {
       return false;
@@ -77,6 +79,7 @@ wire::CatalogueAnswer read_shard(storage::DiskStore& store, dht::Key key, const 
       item.set_entry_name(std::string(entry.name));
       item.set_label(std::string(*label));
       item.set_version(static_cast<uint64_t>(entry.version));
+      item.set_date(static_cast<uint64_t>(are_listed ? date_of(listed_statement(entry.value)) : Stamp::none));
       bytes += entry.name.size() + label->size();
     }
     const bool full = ++scanned == kMaxEntriesScanned || bytes >= kMaxAnswerBytes ||
@@ -99,8 +102,8 @@ void take_items(const wire::CatalogueAnswer& answer, size_t shard, const Catalog
     if (id && label && (!query.name || query.items != Items::listings || *query.name == label->name)) {
       const dht::Version version{item.version()};
       page.items.push_back({*id, std::move(*label), version, is_without_record(version) && are_live(query.items),
-
-                            ByteReader(std::string_view(item.entry_name()).substr(1)).read<layout::Tag>()});
+                            ByteReader(std::string_view(item.entry_name()).substr(1)).read<layout::Tag>(),
+                            Stamp{item.date()}});
     }
     page.bytes += item.label().size();
     if (page.items.size() == query.limit || page.bytes >= kMaxPageBytes) {

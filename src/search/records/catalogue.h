@@ -28,6 +28,7 @@ struct CatalogueItem {
   // restore has brought only its texts.
   bool lost = false;
   layout::Tag name{};
+  Stamp date = Stamp::none;
 };
 
 struct CataloguePage {

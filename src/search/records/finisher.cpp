@@ -100,7 +100,7 @@ Finisher::Finisher(Runtime& runtime, dht::Dht& dht, storage::DiskStore& store, i
 }
 
 std::optional<std::string> Finisher::guard(const dht::Entry& entry) {
-  if (const std::optional<Objection> objection = object_to(store_, entry, dht_.leads(entry.key))) {
+  if (const std::optional<Objection> objection = object_to(store_, entry, dht_.leads(entry.key), runtime_.clock)) {
     return objection->reason();
   }
   const bool is_statement = entry.name.starts_with(layout::kListingKind);

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "search/records/catalogue_entry.h"
+#include "search/records/dates.h"
 #include "search/records/lost_names.h"
 #include "search/records/outlived_removal.h"
 #include "search/records/records.pb.h"
@@ -385,8 +386,13 @@ std::optional<Objection> object_to_part_stamps(const Arrival& arrival, bool is_f
 
 // `is_fresh` says that its writer is there to meet an objection.
 std::optional<Objection> object_to_listing(storage::DiskStore& store, const dht::Entry& entry,
-                                           const wire::Statement& listing, bool is_fresh) {
+                                           const wire::Statement& listing, bool is_fresh, const Clock& clock) {
   const layout::ParsedName name = *layout::parse_name(entry);
+  std::optional<Objection> misdated = is_fresh ? object_to_date(store, entry, date_of(listing), clock) : std::nullopt;
+  // Each further name meets this once, and should not have all the others read for that.
+  if (misdated && !store.version_of(entry.key, entry.name)) {
+    return misdated;
+  }
   const Arrival arrival{.store = store,
                         .record = StoredRecord::read_beside(store, name.id, {*name.publisher, *name.name}),
                         .slot = {*name.publisher, *name.name},
@@ -403,7 +409,7 @@ std::optional<Objection> object_to_listing(storage::DiskStore& store, const dht:
       }
     }
   }
-  std::optional<Objection> objection = object_to_size(arrival);
+  std::optional<Objection> objection = misdated ? std::move(misdated) : object_to_size(arrival);
   return !objection && (is_fresh || listing.signed_version() != 0) ? object_to_part_stamps(arrival, is_fresh)
                                                                    : objection;
 }
@@ -425,8 +431,8 @@ bool asks_for_restored_texts(storage::DiskStore& store, const dht::Entry& entry)
 
 }  // namespace
 
-std::optional<Objection> object_to(storage::DiskStore& store, const dht::Entry& entry,
-                                   std::optional<dht::Epoch> epoch) {
+std::optional<Objection> object_to(storage::DiskStore& store, const dht::Entry& entry, std::optional<dht::Epoch> epoch,
+                                   const Clock& clock) {
   if (entry.name.starts_with(layout::kFilingKind) && dht::epoch_of(entry.version) == epoch) {
     return object_to_filing(store, entry);
   }
@@ -455,7 +461,7 @@ std::optional<Objection> object_to(storage::DiskStore& store, const dht::Entry& 
   }
   std::optional<Objection> objection;
   if (!statement->removed()) {
-    objection = object_to_listing(store, entry, *statement, is_fresh);
+    objection = object_to_listing(store, entry, *statement, is_fresh, clock);
   } else if (store.version_of(entry.key, entry.name) == entry.version) {
     return std::nullopt;
   } else {

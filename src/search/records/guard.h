@@ -14,6 +14,7 @@ inline constexpr dht::Version kAskingVersion{1};
 
 // Nothing for an entry that may be stored, or that is not part of a record. `epoch` is this first holder's: an older
 // listing was admitted by another, and its writer is no longer there to meet an objection.
-std::optional<Objection> object_to(storage::DiskStore& store, const dht::Entry& entry, std::optional<dht::Epoch> epoch);
+std::optional<Objection> object_to(storage::DiskStore& store, const dht::Entry& entry, std::optional<dht::Epoch> epoch,
+                                   const Clock& clock);
 
 }  // namespace mosaic::search

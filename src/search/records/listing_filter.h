@@ -32,6 +32,9 @@ struct ListingFilter {
   Stamp since = Stamp::none;
 
   bool passes(const Listing& listing) const;
+  void apply_to(Record& record) const {
+    std::erase_if(record.listings, [this](const Listing& listing) { return !passes(listing); });
+  }
   // One listing of a publisher does not tell whether another passes.
   bool looks_at_each_listing() const { return !words.empty() || !rights.empty() || since != Stamp::none; }
   bool empty() const { return publishers.empty() && !excluded_publisher && !looks_at_each_listing(); }

@@ -172,6 +172,7 @@ Task<std::optional<Failure>> ListingWriter::meet(PublishJob* job, Objection obje
 
 Task<dht::WriteResult> ListingWriter::send(PublishJob* job, dht::Version version) {
   job->ended_by = {};
+  job->given_date.reset();
   for (std::optional<Stamp> overtaken_at;;) {
     dht::WriteResult result = co_await dht_.write(
         sign(*job, version, overtaken_at), {.deadline = job->limit.deadline, .only_in_epoch = dht::epoch_of(version)});
@@ -179,6 +180,10 @@ Task<dht::WriteResult> ListingWriter::send(PublishJob* job, dht::Version version
       co_return result;
     }
     Objection objection = Objection::parse(result.refusals.front().reason);
+    if (objection.kind == Objection::Kind::misdated) {
+      job->given_date = objection.stamp;
+      continue;
+    }
     job->stamp = std::max(job->stamp, objection.stamp);
     if (objection.kind == Objection::Kind::stamp_too_low) {
       job->least_part_stamps = latest_of(job->least_part_stamps, objection.listing.part_stamps);
@@ -253,6 +258,9 @@ dht::Batch ListingWriter::sign(PublishJob& job, dht::Version version, std::optio
   listing.stamp = overtaken_at.value_or(listing.stamp);
   listing.withdrawal_stamp = std::min(listing.withdrawal_stamp, listing.stamp);
   job.stamp_parts(listing);
+  // Not the stamp, which a fast calendar may have pushed into the future before a removal.
+  const Stamp today = stamp_after(Stamp::none, clock_);
+  listing.date = job.given_date.value_or(job.stored.version == dht::Version::none ? today : job.stored.date);
   listing.replaces = tombstones_of(job);
   job.sent = {listing.replaces.bytes(), listing.thumbnail};
   listing.replaced_keys = job.stored.replaced_keys;

@@ -42,6 +42,8 @@ struct Objection {
     loses_seniority = 'y',
     // It outranks the statement that has overtaken it. Keep the version, and sign it with that one's stamp.
     stamp_too_high = 'h',
+    // The listing would change its publisher's date, or begin in the past. Keep the version, and send this date.
+    misdated = 'b',
     // The image's postings are filed already, and nobody would find those left behind. Send that filing.
     filing_stays = 'a',
     // The image keeps its geometry. Send that, with a new version.
@@ -70,7 +72,7 @@ struct Objection {
   // is none. With `loses_seniority` it has only the origin of the publisher's oldest.
   OwnListing listing;
   KeptThumbnail thumbnail;
-  // The next try must have a later one, or this one after `stamp_too_high`.
+  // The next try must have a later one, or this one after `stamp_too_high`. With `misdated` it is the date.
   Stamp stamp = Stamp::none;
   // With `ended`: that removal's one entry.
   dht::Batch tombstone;

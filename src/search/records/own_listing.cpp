@@ -31,6 +31,7 @@ wire::OwnListing encode_own_listing(const OwnListing& listing) {
   encoded.set_brought_detail(listing.turn.brought_detail);
   encoded.set_emptied_at(static_cast<uint64_t>(listing.emptied_at));
   *encoded.mutable_edited_at() = encode_edits(listing.edits);
+  encoded.set_date(static_cast<uint64_t>(listing.date));
   return encoded;
 }
 
@@ -56,7 +57,8 @@ OwnListing parse_own_listing(const wire::OwnListing& encoded, Label label) {
           .turn = {dht::Version{encoded.claim()}, encoded.left_out(), encoded.brought_thumbnail(),
                    encoded.brought_detail()},
           .emptied_at = dht::Version{encoded.emptied_at()},
-          .edits = parse_edits(encoded.edited_at())};
+          .edits = parse_edits(encoded.edited_at()),
+          .date = Stamp{encoded.date()}};
 }
 
 }  // namespace mosaic::search

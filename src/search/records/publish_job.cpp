@@ -361,6 +361,7 @@ std::optional<Failure> PublishJob::meet(Objection objection) {
                       kMaxListingBytesPerPublisher)};
     case Objection::Kind::bad_signature:
     case Objection::Kind::ended:
+    case Objection::Kind::misdated:
       break;
   }
   return Failure{Failure::Kind::forbidden, "the record's holder refused the listing; do all peers run one version?"};

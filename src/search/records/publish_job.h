@@ -38,6 +38,8 @@ struct PublishJob {
   dht::Version seniority = dht::Version::none;
   // Of its latest try, or the one that the next must pass.
   Stamp stamp = Stamp::none;
+  // The one that the first holder has asked for, under the version that is being sent.
+  std::optional<Stamp> given_date;
   // Of a removal or a listing that it follows without amending it.
   PartStamps least_part_stamps{};
   bool ranges_tried = false;

@@ -177,6 +177,7 @@ struct OwnListing {
   Turn turn;
   dht::Version emptied_at = dht::Version::none;
   Edits edits;
+  Stamp date = Stamp::none;
 };
 
 // What a tombstone's writer has found in its place.

@@ -141,7 +141,16 @@ Rank published_rank_of(const wire::Statement& listing, dht::Version stored_at) {
   return listing.has_published() ? parse_rank(listing.published()) : rank_of(listing, stored_at);
 }
 
-Stamp date_of(const wire::Statement& listing) { return Stamp{listing.has_date() ? listing.date() : listing.stamp()}; }
+Stamp date_of(const wire::Statement& listing) {
+  return listing.has_date() ? Stamp{listing.date()} : published_rank_of(listing, {}).stamp;
+}
+
+void set_date(wire::Statement& listing, Stamp date) {
+  listing.clear_date();
+  if (date != date_of(listing)) {
+    listing.set_date(static_cast<uint64_t>(date));
+  }
+}
 
 wire::Statement portable(const wire::Statement& statement, dht::Version stored_at) {
   wire::Statement kept;
@@ -160,6 +169,7 @@ wire::Statement portable(const wire::Statement& statement, dht::Version stored_a
   kept.set_withdrawal_stamp(statement.withdrawal_stamp());
   kept.set_withdrawn_by_merge(statement.withdrawn_by_merge());
   kept.set_past(statement.past());
+  set_date(kept, date_of(statement));
   kept.set_without_successor(statement.without_successor());
   kept.set_inherited(statement.inherited());
   if (statement.inherited() != 0) {
@@ -186,6 +196,7 @@ void add_listing(dht::Batch& batch, const PublisherKey& key, const NewRecord& re
   if (listing.published) {
     *statement.mutable_published() = encode_rank(*listing.published);
   }
+  set_date(statement, listing.date.value_or(date_of(statement)));
   statement.set_withdrawal_stamp(static_cast<uint64_t>(listing.withdrawal_stamp));
   if (listing.part_stamps) {
     set_part_stamps(statement, *listing.part_stamps);

@@ -60,6 +60,8 @@ struct NewListing {
   std::optional<dht::Key> spared_from;
   // The slot's stored thumbnail is this one, and is not sent again.
   bool leaves_thumbnail = false;
+  // As in a Listing. Nothing for the time at which it was `published`.
+  std::optional<Stamp> date;
 };
 
 // What a removal knows of the listings that its tombstone ends.
@@ -115,7 +117,10 @@ std::optional<wire::Statement> parse_statement(std::string_view value);
 Rank rank_of(const wire::Statement& statement, dht::Version stored_at);
 // By this a listing ranks against another fork's tombstones, so that an edit undoes no removal.
 Rank published_rank_of(const wire::Statement& listing, dht::Version stored_at);
+// As in a Listing.
 Stamp date_of(const wire::Statement& listing);
+// REQUIRES: its stamp and `published` stay as they are.
+void set_date(wire::Statement& listing, Stamp date);
 // The statement as it may be stored under any version of any network: without all that speaks of this network's
 // versions, or of the one write that brought it.
 wire::Statement portable(const wire::Statement& statement, dht::Version stored_at);

@@ -317,7 +317,8 @@ OwnListing StoredRecord::as_own(storage::DiskStore& store, const StoredListing& 
           .part_stamps = listing.part_stamps,
           .turn = listing.turn,
           .emptied_at = listing.emptied_at,
-          .edits = listing.edits};
+          .edits = listing.edits,
+          .date = listing.date};
 }
 
 std::vector<StoredListing> StoredRecord::unsettled_listings(storage::DiskStore& store) const {

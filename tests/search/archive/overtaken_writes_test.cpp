@@ -122,10 +122,10 @@ TEST(CarriedTombstone, LiesNowhereThatTheOvertakingPublishHasYetToReach) {
   dht::Batch tombstone;
   add_tombstone(tombstone, key, record.id, dht::just_after(take_version()), "a", just_after(stamp));
   dht::Batch overtaker;
-  const dht::Version stored =
-      network.stored_at(network.holders_of(record.id).front(), record.id).listings.at(0).version;
-  add_listing(overtaker, key, record, take_version(),
-              {.label = {.name = "a", .title = "again"}, .stamp = stamp, .amends = stored});
+  const StoredListing stored = network.stored_at(network.holders_of(record.id).front(), record.id).listings.at(0);
+  add_listing(
+      overtaker, key, record, take_version(),
+      {.label = {.name = "a", .title = "again"}, .stamp = stamp, .amends = stored.version, .date = stored.date});
   ASSERT_TRUE(is_saved(network.world.run(dht.write(overtaker, {.deadline = network.soon()}))));
 
   const auto send = [&] { return network.world.run(save_tombstones(&dht, tombstone, {.deadline = network.soon()})); };

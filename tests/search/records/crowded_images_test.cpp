@@ -26,7 +26,8 @@ class CrowdedImages : public testing::Test {
       record.add_to(batch, version);
       add_listing(batch, key_of(number % keys), record, version,
                   {.label = {.name = std::to_string(number), .title = advert, .url = url},
-                   .thumbnail = number >= first_with_thumbnail ? std::to_string(number) : ""});
+                   .thumbnail = number >= first_with_thumbnail ? std::to_string(number) : "",
+                   .date = kDateToCome});
       ASSERT_TRUE(world.run(dht.write(batch, {.deadline = network.in(10s, 0)})).refusals.empty()) << number;
     }
   }

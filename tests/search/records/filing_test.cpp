@@ -200,7 +200,8 @@ class FiledImage : public testing::Test {
     draft.filing = filing.value_or(Filing());
     dht::Batch whole;
     draft.add_to(whole, version);
-    add_listing(whole, PublisherKey(RecordNetwork::kOurKey), draft, version, {.label = {.name = "early"}});
+    add_listing(whole, PublisherKey(RecordNetwork::kOurKey), draft, version,
+                {.label = {.name = "early"}, .date = kDateToCome});
     dht::Batch batch;
     for (const dht::Entry& entry : whole) {
       if (filing || !entry.name.starts_with(layout::kFilingKind)) {

@@ -16,6 +16,9 @@ vision::Features made_up_image(uint32_t number, size_t descriptors = 20);
 vision::Features with_keypoints(vision::Features features);
 inline ImageId id_of(const vision::Features& features) { return ImageId::of(features.descriptors); }
 
+// For listings that a test makes by hand. A first holder takes it however late they arrive.
+inline constexpr Stamp kDateToCome{uint64_t{1} << 42};
+
 // Every peer publishes under kOurKey, except the last, which has kTheirKey. The last two are clients, so that a test
 // can crash or cut off a coordinator without touching a range.
 class RecordNetwork {

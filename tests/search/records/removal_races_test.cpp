@@ -48,7 +48,7 @@ class RemovalRaces : public testing::Test {
     dht::Batch batch;
     NewRecord::of(image).add_to(batch, version);
     add_listing(batch, PublisherKey(seed), NewRecord::of(image), version,
-                {.label = {.name = "late"}, .known_to_be_ended = true});
+                {.label = {.name = "late"}, .known_to_be_ended = true, .date = kDateToCome});
     return batch;
   }
 

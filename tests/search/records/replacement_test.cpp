@@ -305,7 +305,7 @@ TEST_F(Replacements, NorDoTheyIfTheNameHasLostItsClaim) {
     dht::Batch batch;
     record.add_to(batch, version);
     add_listing(batch, PublisherKey(RecordNetwork::kOurKey), record, version,
-                {.label = {.name = name}, .emptied_at = dht::Version{2}});
+                {.label = {.name = name}, .emptied_at = dht::Version{2}, .date = kDateToCome});
     ASSERT_TRUE(world.run(dht.write(batch, {.deadline = network.in(10s, 0)})).refusals.empty());
     ASSERT_TRUE(network.publish(0, made_up_image(2 * step), {.name = name, .title = "Removed"}));
     bool is_over = false;

@@ -109,6 +109,12 @@ void report_copies(const PeerOptions& peer, const Options& options) {
   const std::vector<Match> found = report.matches;
   const Reported reported(client.publisher());
   std::erase_if(report.matches, [&](const Match& match) { return options.only_new && reported.contains(match); });
+  for (const Match& match : report.matches) {
+    if (!match.is_duplicate()) {
+      report.profiles.note(match.copy);
+    }
+  }
+  report.profiles.read(peer);
   print(report, peer, options);
 
   std::set<std::string> partial;

@@ -60,6 +60,9 @@ void arrange(std::vector<Match>& matches) {
   std::ranges::sort(matches, {}, [](const Match& match) { return std::pair(keys_of(match), -match.score); });
   const auto is_same_pair = [](const Match& one, const Match& other) { return keys_of(one) == keys_of(other); };
   matches.erase(std::unique(matches.begin(), matches.end(), is_same_pair), matches.end());
+  std::ranges::sort(matches, {}, [](const Match& match) {
+    return std::tuple(key_of(match.listing), match.copy.value("published_at", ""), key_of(match.copy));
+  });
   number_groups(matches);
 }
 

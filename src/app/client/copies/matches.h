@@ -24,7 +24,7 @@ struct Match {
 
 // From an answer of /v1/images/ID/copies.
 void add_matches(const Json& listing, const Json& answer, std::vector<Match>& matches);
-// Sorts them by name, drops those that were found from both sides, and numbers the groups.
+// Sorts them by name and then by the copy's date, drops those that were found from both sides, and numbers the groups.
 void arrange(std::vector<Match>& matches);
 // The listings of each group, by name. REQUIRES: they are arranged.
 std::vector<Json> groups_in(const std::vector<Match>& matches);

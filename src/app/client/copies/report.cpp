@@ -36,12 +36,14 @@ Json Report::json() const {
   for (const size_t number : groups_named_in(matches)) {
     report["groups"].push_back({{"group", number}, {"listings", groups[number - 1]}});
   }
+  profiles.add_to(report);
   return report;
 }
 
 std::string Report::csv() const {
   std::string table =
-      "id,name,title,match,score,group,copy id,copy name,copy title,copy url,copy rights,copy publisher\n";
+      "id,name,title,match,score,group,copy id,copy name,copy title,copy url,copy rights,copy publisher,"
+      "copy publisher name,published at,copy published at\n";
   for (const Match& match : matches) {
     for (const char* field : {"id", "name", "title"}) {
       table += csv_cell(match.listing.value(field, "")) + ',';
@@ -51,7 +53,9 @@ std::string Report::csv() const {
     for (const char* field : {"id", "name", "title", "url", "rights", "publisher"}) {
       table += ',' + csv_cell(match.copy.value(field, ""));
     }
-    table += '\n';
+    table +=
+        fmt::format(",{},{},{}\n", csv_cell(profiles.name_of(match.copy)),
+                    csv_cell(match.listing.value("published_at", "")), csv_cell(match.copy.value("published_at", "")));
   }
   return table;
 }
@@ -61,10 +65,13 @@ std::string Report::text() const {
   const auto line_of = [](const Json& listing) {
     return fmt::format("{}  {}", shown(listing["id"]), describe_listing(listing));
   };
+  const auto own_line_of = [&](const Json& listing) {
+    return line_of(listing) + describe_texts(listing, {{"published_at", "  since {}"}});
+  };
   for (const size_t number : groups_named_in(matches)) {
     text += fmt::format("{} of your listings show one picture:\n", groups[number - 1].size());
     for (const Json& listing : groups[number - 1]) {
-      text += fmt::format("  {}\n", line_of(listing));
+      text += fmt::format("  {}\n", own_line_of(listing));
     }
   }
   const Json* heading = nullptr;
@@ -74,12 +81,12 @@ std::string Report::text() const {
     }
     if (heading == nullptr || *heading != match.listing) {
       heading = &match.listing;
-      text += line_of(*heading) + '\n';
+      text += own_line_of(*heading) + '\n';
     }
-    text += fmt::format("  {:<9}  {:.3f}  {}{}  by {:.16}\n", printable(match.verdict), match.score,
-                        line_of(match.copy), match.mirrored ? "  [mirrored]" : "", shown(match.copy["publisher"]));
+    text += fmt::format("  {:<9}  {:.3f}  {}{}  {}\n", printable(match.verdict), match.score, line_of(match.copy),
+                        match.mirrored ? "  [mirrored]" : "", profiles.describe_origin(match.copy));
   }
-  return text;
+  return text + profiles.legend();
 }
 
 }  // namespace mosaic::app::client::copies

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "app/client/copies/matches.h"
+#include "app/client/profiles.h"
 
 namespace mosaic::app::client::copies {
 
@@ -12,6 +13,8 @@ struct Report {
   // Own listings whose images may have further copies.
   Json partial = Json::array();
   size_t images = 0;
+  // Of those who list the copies.
+  Profiles profiles;
 
   Json json() const;
   std::string csv() const;

@@ -3,7 +3,7 @@
 import { request } from "./api.js";
 import { describeError } from "./errors.js";
 import { button, byId, count, element, foreignText, notice } from "./parts.js";
-import { resultCard } from "./result.js";
+import { dateOf, resultCard } from "./result.js";
 import { thumbnail } from "./thumbnails.js";
 
 // A browser has six connections to a peer.
@@ -24,7 +24,7 @@ function card({ own, result }) {
   const isItself = result.id === own.id && result.listings.some((each) => each.isOwn);
   const caption = element("span", {}, (isItself ? [own] : listings).map(nameLink));
   if (!isItself) captions.push(caption);
-  return resultCard(result, thumbnail(own.id, { listing: own, description: "Your picture", area: result.query_area }), caption);
+  return resultCard(result, thumbnail(own.id, { listing: own, description: "Your picture", area: result.query_area }), element("span", {}, caption, dateOf(own)));
 }
 
 // The list comes in pages, so a picture's further name may come after its cards.

@@ -6,16 +6,16 @@ const MAX_BYTES = { title: 2048, url: 2048, rights: 1024 };
 
 export const FIELDS = Object.keys(MAX_BYTES);
 
-function objection(field, text) {
-  if (new Blob([text]).size > MAX_BYTES[field]) return "This text is too long. Shorten it.";
+function objection(field, text, limits) {
+  if (new Blob([text]).size > limits[field]) return "This text is too long. Shorten it.";
   return field === "url" && text && !parsedUrl(text) ? "Give the whole link, beginning with https://" : "";
 }
 
 // Has the browser refuse a typed text that the peer would, or a link that would lead nowhere.
-export function checkTexts(form) {
-  for (const field of FIELDS) {
+export function checkTexts(form, limits = MAX_BYTES) {
+  for (const field in limits) {
     const input = form.elements[field];
-    input.addEventListener("input", () => input.setCustomValidity(objection(field, input.value)));
+    input.addEventListener("input", () => input.setCustomValidity(objection(field, input.value, limits)));
     form.addEventListener("reset", () => input.setCustomValidity(""));
   }
 }

@@ -5,6 +5,7 @@ import { closeEditor } from "./editor.js";
 import { loadCollection } from "./mine.js";
 import { watchNetwork } from "./network.js";
 import { byId } from "./parts.js";
+import "./profile.js";
 import { chooseToPublish } from "./publish.js";
 import { followLink, searchBy } from "./search.js";
 import { VIEWS } from "./views.js";

@@ -66,15 +66,15 @@ function readable(path) {
 }
 
 // Only web addresses become links.
-function link(address) {
+export function link(address) {
   const url = parsedUrl(address);
   if (!url || !["http:", "https:"].includes(url.protocol)) return foreignText(address);
   const label = foreignText(url.host + (url.pathname === "/" ? "" : readable(url.pathname)));
   return element("a", { href: url.href, target: "_blank", rel: "noopener noreferrer nofollow" }, label);
 }
 
-export function listing({ name, title, url, rights }, footnote) {
-  const details = [title && name, rights, footnote].filter(Boolean);
+export function listing({ name, title, url, rights }) {
+  const details = [title && name, rights].filter(Boolean);
   return element(
     "div",
     { className: "listing" },

@@ -2,6 +2,7 @@
 
 import { request } from "./api.js";
 import { describeError, isPassing } from "./errors.js";
+import { filterQuery, showOnly, whenFiltersChange } from "./filters.js";
 import { marker } from "./marker.js";
 import { button, byId, count, element, foreignText, notice, picture } from "./parts.js";
 import { upright } from "./preview.js";
@@ -17,12 +18,13 @@ let preview = "";
 // Repeats the latest search by a file, for whoever comes back from a link.
 let repeatOwnSearch = null;
 let showsLink = false;
+let repeatSearch = null;
 
 // What is searched by is a file, or else has the `id` of a published image.
 const cardFor = (file) => (result) =>
   file.id ?
-    resultCard(result, thumbnail(file.id, { description: "The picture searched by", area: result.query_area }), "Searched by")
-  : resultCard(result, picture(preview, "Your picture", result.query_area), "Yours");
+    resultCard(result, thumbnail(file.id, { description: "The picture searched by", area: result.query_area }), "Searched by", showOnly)
+  : resultCard(result, picture(preview, "Your picture", result.query_area), "Yours", showOnly);
 
 const inWords = (items) => new Intl.ListFormat("en-GB").format(items);
 
@@ -96,6 +98,7 @@ async function search(file, options = {}, wanted = FIRST_RESULTS) {
   if (!page) byId("page-form").hidden = true;
   showsLink = Boolean(file.id);
   if (!showsLink) repeatOwnSearch = () => search(file, options);
+  repeatSearch = () => search(file, options);
   running.abort();
   running = new AbortController();
   const { signal } = running;
@@ -110,13 +113,16 @@ async function search(file, options = {}, wanted = FIRST_RESULTS) {
     if (file.id) byId("search-part").replaceChildren();
     else showControls(file, options);
   }
+  const filter = filterQuery();
+  if (!filter) return progress.replaceChildren(notice("error", subject(), "Correct the filters, and apply them."));
   progress.replaceChildren(notice("", subject(), "Searching…"));
   try {
-    const query = { k: wanted, ...(region && { region: regionText(region) }), ...(related && { related }), ...(page && { page }) };
+    const query = { k: wanted, ...filter, ...(region && { region: regionText(region) }), ...(related && { related }), ...(page && { page }) };
     const answer = await request("POST", "search", file.id ? { query: { ...query, id: file.id }, signal } : { query, file, signal });
     const isCut = answer.results.length === wanted;
     const paging = answer.pages && ` Only page or frame ${answer.page} of this file's ${answer.pages} was searched for.`;
-    status.replaceChildren(answer.partial ? partialWarning(answer, related, retry()) : "", notice("", subject(), summary(answer, isCut, file.id), paging));
+    const narrowing = Object.keys(filter).length > 0 && " Only listings that pass the filters count.";
+    status.replaceChildren(answer.partial ? partialWarning(answer, related, retry()) : "", notice("", subject(), summary(answer, isCut, file.id), narrowing, paging));
     if (answer.pages) offerPages(file, options, answer);
     const { scrollY } = window;
     results.replaceChildren(...answer.results.map(cardFor(file)));
@@ -130,7 +136,10 @@ async function search(file, options = {}, wanted = FIRST_RESULTS) {
     if (signal.aborted) return;
     const passing = isPassing(error);
     const isUnknown = file.id && ["not_found", "bad_request"].includes(error.code);
-    const words = isUnknown ? "It is not published, or the link is incomplete." : describeError(error);
+    const words =
+      isUnknown ? "It is not published, or the link is incomplete."
+      : error.code === "forbidden" && filter.publisher ? "This site does not show that publisher."
+      : describeError(error);
     progress.replaceChildren(notice(passing ? "warning" : "error", subject(), words, passing && retry()));
   }
 }
@@ -157,6 +166,7 @@ export async function searchBy(file) {
   search(file);
 }
 
+whenFiltersChange(() => repeatSearch?.());
 byId("search-file").onchange = ({ target }) => {
   if (target.files.length > 0) searchBy(target.files[0]);
   // So that choosing the same file again searches again.
