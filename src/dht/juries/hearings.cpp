@@ -89,15 +89,12 @@ Task<> Hearings::pursue(std::shared_ptr<Hearing> hearing) {
   transport::RetryAccount& account = context_.rpc.retries();
   for (Duration pause = kFirstPause; !is_heard && pause <= kLastPause; pause *= 4) {
     const Time again_at = context_.runtime.clock.now() + pause;
-    // Neither can use up what rechecks and hedges need.
-    const Poll::Odds odds = are_failing_ ? Poll::Odds::poor : Poll::Odds::good;
-    poll->summon_again(panel_number(tried.front()), odds);
-    // A part of a panel would be of no use, and nor would another when all queues are long.
-    if (!are_failing_ && !context_.rpc.is_congested() &&
-        account.balance() > transport::RetryAccount::kMostSaved * 2 / 3) {
+    // A part of a panel would be of no use, and nor would another when all queues are long. Some is left for rechecks.
+    if (!are_failing_ && !context_.rpc.is_congested() && account.balance() > transport::RetryAccount::kMostSaved / 3) {
       tried.push_back(other_panel(tried));
-      poll->summon_again(panel_number(tried.back()), odds);
+      poll->summon_again(panel_number(tried.back()), Poll::Odds::best);
     }
+    poll->summon_again(panel_number(tried.front()), are_failing_ ? Poll::Odds::poor : Poll::Odds::good);
     if (is_heard = co_await poll->wait(); !is_heard) {
       co_await Sleep(context_.runtime.clock, std::max(again_at - context_.runtime.clock.now(), Duration::zero()));
     }

@@ -13,6 +13,7 @@ namespace {
 // A late hearing must leave time to recheck. With little time, that would be no quicker than a far juror.
 constexpr int kTimeLeftOverWait = 3;
 constexpr Duration kFarRoundTrip = 300ms;
+constexpr Duration kTimeToHear = 2 * kFarRoundTrip;
 constexpr Duration kLeastTimeout = 700ms;
 constexpr int kPatiencesInTimeout = 4;
 // On top of that, for a holder that is alive.
@@ -29,7 +30,7 @@ ReadProof::~ReadProof() = default;
 
 Task<std::vector<Key>> ReadProof::doubts(Time deadline) { return run_->doubts(deadline); }
 
-ProofRun::ProofRun(ReadContext& context) : context_(context), silence_(context.clock) {
+ProofRun::ProofRun(ReadContext& context) : context_(context), silence_(context.clock), timer_(context.clock) {
   begin_stage();
   // Under overload the search may well be refused, and that must cost nothing.
   if (!context_.rpc.is_congested()) {
@@ -46,7 +47,22 @@ ProofRun::StageNumber ProofRun::prepare_to_ask() {
     begin_stage();
   }
   begin_hearing();
+  if (is_hurried()) {
+    hurry(kTimeToHear);
+  } else if (!timer_.pending()) {
+    timer_.set(context_.clock.now() + kFarRoundTrip, [this] { hurry(kTimeToHear); });
+  }
   return stages_.size() - 1;
+}
+
+void ProofRun::hurry(Duration time_to_hear) {
+  recheck_at_ = std::min(recheck_at_, context_.clock.now() + (context_.hearings.are_failing() ? 0s : time_to_hear));
+  timer_.set(recheck_at_, [this] { review(); });
+  for (StageNumber stage = 0; stage < stages_.size(); ++stage) {
+    if (stages_[stage].hearing && !std::exchange(stages_[stage].is_awaited, true)) {
+      hearings_.spawn(await_verdict(stage));
+    }
+  }
 }
 
 void ProofRun::begin_hearing() {
@@ -81,6 +97,9 @@ void ProofRun::take(StageNumber stage, const PeerInfo& holder, const LeaseNote& 
   }
   leased_.push_back(leased);
   keys_.insert(keys_.end(), keys.begin(), keys.end());
+  if (is_hurried()) {
+    review();
+  }
 }
 
 bool ProofRun::is_proven(const Leased& leased) const {
@@ -141,19 +160,10 @@ void ProofRun::recheck(size_t index) {
 
 Task<std::vector<Key>> ProofRun::doubts(Time deadline) {
   const Promise<> settled = settled_.emplace(context_.clock);
-  const Time now = context_.clock.now();
-  recheck_at_ =
-      context_.hearings.are_failing() ? now : now + std::max((deadline - now) / kTimeLeftOverWait, kFarRoundTrip);
-  for (StageNumber stage = 0; stage < stages_.size(); ++stage) {
-    if (stages_[stage].hearing) {
-      hearings_.spawn(await_verdict(stage));
-    }
-  }
+  hurry(std::max((deadline - context_.clock.now()) / kTimeLeftOverWait, kFarRoundTrip));
   review();
-  Timer impatience(context_.clock);
   Timer too_late(context_.clock);
   if (!settled.future().await_ready()) {
-    impatience.set(recheck_at_, [this] { review(); });
     too_late.set(deadline, [settled] { settled.set(); });
     co_await settled.future();
   }

@@ -38,6 +38,7 @@ class ProofRun {
     uint64_t handovers = 0;
     // From its first message on.
     std::shared_ptr<Hearing> hearing{};
+    bool is_awaited = false;
     bool is_over = false;
   };
   // The answers of one reply that are not yet shown to be current.
@@ -55,6 +56,10 @@ class ProofRun {
 
   void begin_stage();
   void begin_hearing();
+  // From now on doubts cost messages. It is called when the reads have ended, or are so late that they may take all the
+  // time.
+  void hurry(Duration time_to_hear);
+  bool is_hurried() const { return recheck_at_ != Time::max(); }
   // Waits for the hearing, and for a second one if the first leaves many answers in doubt.
   Task<> await_verdict(StageNumber stage);
   std::span<const Key> keys_of(const Leased& leased) const {
@@ -75,6 +80,7 @@ class ProofRun {
   std::vector<std::pair<size_t, transport::Rpc::Call>> rechecks_;
   // Gives up on the holders that have not even acknowledged their rechecks.
   Timer silence_;
+  Timer timer_;
   std::optional<Promise<>> settled_;
   TaskScope hearings_;
 };

@@ -227,6 +227,17 @@ TEST(ProofRules, AnAskerThatReachesNoPanelSoonStopsWaitingForOne) {
   EXPECT_LE(slow, 8);
 }
 
+TEST(ProofRules, ReadsThatTakeAllTheTimeLeaveTheOthersProven) {
+  for (const Peers& silent : {JuryStage::bench(0), kAllJurors}) {
+    Stage stage;
+    stage.silence(silent);
+    ReadProof proof(stage.network[0].reads);
+    ASSERT_TRUE(stage.read(proof, {1, 2, 3}));
+    stage.world.run_for(1500ms);
+    EXPECT_EQ(stage.world.run(proof.doubts(stage.network.after(0, 0s))).size(), 0) << silent.size();
+  }
+}
+
 TEST(ProofRules, JurorsThatAreKnownToBeSlowLeaveTimeToRecheck) {
   Stage stage;
   for (Duration delay = 100ms; delay < 1500ms; delay += delay / 10) {
