@@ -4,6 +4,7 @@
 #include <array>
 
 #include "storage/list_search.h"
+#include "storage/roll.h"
 
 namespace mosaic::storage {
 namespace {
@@ -27,10 +28,16 @@ std::array<Scanned, kAbreast> search_abreast(std::span<const Lookup> lookups, st
   for (Nearest& answer : answers.first(lookups.size())) {
     answer.list_length = answer.background = answer.hit_count = 0;
     answer.is_cut_short = false;
+    answer.roll = {};
+  }
+  for (size_t i = 0; i < lookups.size(); ++i) {
+    if (const std::optional<RollCall>& call = lookups[i].roll; call && lists[i] != nullptr) {
+      scanned[i].signatures = call_roll(*lists[i], lookups[i].code, *call, answers[i].roll);
+    }
   }
   const auto for_each_search = [&](auto stage) {
     for (size_t i = 0; i < lookups.size(); ++i) {
-      if (lists[i] != nullptr) {
+      if (lists[i] != nullptr && !lookups[i].roll) {
         stage(i);
       }
     }
@@ -53,6 +60,7 @@ struct Errand {
     uint8_t hit_count = 0;
     bool is_cut_short = false;
     Scanned scanned;
+    Roll roll;
   };
 
   // Leaves out the answers if a list cannot be trusted as it is.
@@ -71,8 +79,8 @@ struct Errand {
       return;
     }
     for (size_t i = 0; i < group.size(); ++i) {
-      answers.push_back(
-          {found[i].list_length, found[i].background, found[i].hit_count, found[i].is_cut_short, scanned[i]});
+      answers.push_back({found[i].list_length, found[i].background, found[i].hit_count, found[i].is_cut_short,
+                         scanned[i], std::move(found[i].roll)});
       hits.insert(hits.end(), found[i].hits().begin(), found[i].hits().end());
     }
   }
@@ -134,12 +142,13 @@ Task<> Finder::look_up_aside(std::vector<Lookup> lookups, std::vector<Nearest>* 
   }
   std::span<const Hit> hits = errand->hits;
   for (size_t i = 0; i < errand->lookups.size(); ++i) {
-    const Errand::Answer& found = errand->answers[i];
+    Errand::Answer& found = errand->answers[i];
     Nearest& answer = (*answers)[i];
     answer.list_length = found.list_length;
     answer.background = found.background;
     answer.hit_count = found.hit_count;
     answer.is_cut_short = found.is_cut_short;
+    answer.roll = std::move(found.roll);
     std::ranges::copy(hits.first(found.hit_count), answer.hit_slots.begin());
     hits = hits.subspan(found.hit_count);
     postings_scanned_ += found.scanned.signatures;

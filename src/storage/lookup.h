@@ -9,6 +9,7 @@
 
 #include "dht/key.h"
 #include "storage/posting.h"
+#include "storage/roll_call.h"
 #include "vision/code.h"
 
 namespace mosaic::storage {
@@ -47,6 +48,8 @@ struct Lookup {
   TwinFilter twins{};
   // Admits only the images whose key leaves this remainder of kSlices. Not together with `twins`.
   std::optional<uint8_t> slice{};
+  // With one, the answer has a roll and no hits, and the four above mean nothing.
+  std::optional<RollCall> roll{};
   // The holder sets this: it does not travel. With the list's length it says how large the collection is.
   uint32_t vocabulary_words = 1;
 
@@ -67,6 +70,8 @@ struct Nearest {
   uint8_t hit_count = 0;
   // So many postings looked alike that not all were examined, and nearer ones may be among the rest.
   bool is_cut_short = false;
+  // Only of a roll call.
+  Roll roll;
   union {
     std::array<Hit, kMaxHits> hit_slots;
   };

@@ -167,8 +167,8 @@ class Comparison {
     Finding best;
     const auto follow_up = [&](const std::vector<SpotPair>& consensus) {
       std::optional<Match> match = match_from(consensus);
-      if (const Evidence evidence = evidence_of(match); evidence.score() > best.evidence.score()) {
-        best = {std::move(match), evidence};
+      if (Evidence evidence = evidence_of(match); evidence.score() > best.evidence.score()) {
+        best = {std::move(match), std::move(evidence)};
       }
     };
     const std::vector<SpotPair> suggestions = suggest();
@@ -344,6 +344,7 @@ class Comparison {
     const Overlap overlap = measure_overlap(query_.layout, stored_.layout, spots_of(inliers), placement);
     Evidence evidence{
         .inliers = static_cast<uint32_t>(inliers.size()),
+        .pairs = inliers,
         .share = inliers.size() / std::sqrt(static_cast<double>(query_.codes.size() * stored_.codes.size())),
         .spread = overlap.spread,
         .mirrored = placement.mirrored(),

@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <span>
+#include <vector>
 
 #include "vision/code.h"
 #include "vision/differences.h"
@@ -50,6 +51,8 @@ Area area_of(const Box& box);
 struct Evidence {
   // Pairs of keypoints that look alike and agree on one placement of the query.
   uint32_t inliers = 0;
+  // Those pairs, most alike first.
+  std::vector<Likeness> pairs{};
   // Of the two pictures' keypoints.
   double share = 0;
   // From 0 to 1: how much of the part that the pictures share under that placement has inliers, as a whole and in its

@@ -52,7 +52,8 @@ std::vector<CodeMatch> match_codes(std::span<const Code> query, std::span<const 
     const uint16_t rival = std::min(forward.second_distance(), of_stored[forward.position()].second_distance());
     if (forward.distance() == 0 || forward.distance() < rival) {
       const float clearance = 1 - (static_cast<float>(forward.distance()) / std::max<float>(rival, 1));
-      matches.push_back({.query = static_cast<uint16_t>(q), .weight = clearance * clearance});
+      matches.push_back(
+          {.query = static_cast<uint16_t>(q), .distance = forward.distance(), .weight = clearance * clearance});
     }
   }
   return matches;

@@ -12,6 +12,7 @@ namespace mosaic::vision {
 // A query code and a stored code that are each other's nearest.
 struct CodeMatch {
   uint16_t query = 0;
+  uint16_t distance = 0;
   // 1 for equal codes. It falls to 0 as the pair gets as far apart as either is from its second nearest.
   float weight = 0;
 };

@@ -71,10 +71,12 @@ void print_facts() {
 }
 
 void print_lookups() {
+  const storage::RollCall call{300, 2, 1, true, {storage::initials_of(kKey)}};
   std::string request;
   for (const storage::Lookup& lookup : {storage::Lookup{.code = kCode, .wanted_hits = 1, .effort = 2},
                                         {.code = kCode, .wanted_hits = 1, .effort = 2, .twins = {kKey, 3}},
-                                        {.code = kCode, .wanted_hits = 1, .effort = 2, .slice = 3}}) {
+                                        {.code = kCode, .wanted_hits = 1, .effort = 2, .slice = 3},
+                                        {.code = kCode, .roll = call}}) {
     dht::pack_question(request, {dht::ServiceId{1}, {kKey, index::LookupQuestion(lookup).bytes()}, true});
   }
   print("lookups", request);
@@ -90,8 +92,17 @@ void print_lookups() {
   nearest.hit_count = 1;
   nearest.hit_slots[0] = {.image = kKey, .version = kVersion, .ordinal = 3, .distance = 8, .keypoint = kKeypoint};
   std::string answer;
-  index::append_answer(answer, nearest, kCode, std::array{&stripe}, {.with_plans = true});
+  index::append_answer(answer, nearest, {.code = kCode}, std::array{&stripe}, {.with_plans = true});
   print("hits", answer);
+
+  std::string rolls;
+  nearest.hit_count = 0;
+  for (const bool is_full : {false, true}) {
+    nearest.roll.members.push_back({.image = kKey, .distance = 100, .scale = 160});
+    nearest.roll.is_full = is_full;
+    index::append_answer(rolls, nearest, {.roll = call}, {});
+  }
+  print("rolls", rolls);
 }
 
 void print_entries() {

@@ -12,6 +12,7 @@ namespace {
 // Bounds the answers that wait in memory, at up to 8 KB each.
 constexpr size_t kMaxPrepared = 128;
 constexpr Duration kLookupTime = 10us;
+constexpr Duration kRollTime = 100us;
 
 std::optional<storage::Lookup> parse_lookup(Word word, std::string_view question, const Vocabulary& vocabulary) {
   std::optional<storage::Lookup> lookup = parse_question(word, question);
@@ -37,14 +38,16 @@ void parse_lookups(std::span<const dht::Question> questions, const Vocabulary& v
 LookupService::LookupService(dht::Reads& reads, storage::DiskStore& store, const Vocabulary& vocabulary,
                              TrafficMeter& traffic, const IsMending& is_mending)
     : store_(store), vocabulary_(vocabulary), traffic_(traffic), is_mending_(is_mending) {
-  reads.serve(
-      kLookupService,
-      {.answer = [this](Word word, std::string_view question, std::string& out) { answer(word, question, out); },
-       .prepare = [this](std::span<const dht::Question> questions) { prepare(questions); },
-       .prepare_aside = [this](std::span<const dht::Question> questions) { return prepare_aside(questions); },
-       .time_for_each = kLookupTime,
-       .count = [this](const dht::Question& question) { return count(question); },
-       .must_be_confirmed = true});
+  dht::ReadService service{
+      .answer = [this](Word word, std::string_view question, std::string& out) { answer(word, question, out); },
+      .prepare = [this](std::span<const dht::Question> questions) { prepare(questions); },
+      .prepare_aside = [this](std::span<const dht::Question> questions) { return prepare_aside(questions); },
+      .time_for_each = kLookupTime,
+      .count = [this](const dht::Question& question) { return count(question); },
+      .must_be_confirmed = true};
+  reads.serve(kLookupService, service);
+  service.time_for_each = kRollTime;
+  reads.serve(kRollService, std::move(service));
 }
 
 void LookupService::prepare(std::span<const dht::Question> questions) {
@@ -97,13 +100,14 @@ void LookupService::answer(Word word, std::string_view question, std::string& ou
     }
     const bool is_retired = ending ? ending->phase == Phase::retired : !plans.empty();
     const bool is_mending = !is_retired && (were_mending_.contains(word) || is_mending_(word));
-    append_answer(out, nearest, lookup->code, plans,
+    append_answer(out, nearest, *lookup, plans,
                   {.with_plans = is_retired && told_.insert(word).second,
                    .keeps_list = !is_retired && !is_mending && plans.size() == 1,
                    .is_mending = is_mending});
   };
   if (next_prepared_ < prepared_.size() && prepared_[next_prepared_] == *lookup) {
-    reply(answers_[next_prepared_++]);
+    reply(answers_[next_prepared_]);
+    answers_[next_prepared_++].roll = {};
   } else {
     reply(store_.look_up(*lookup));
   }

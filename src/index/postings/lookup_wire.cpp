@@ -2,12 +2,19 @@
 
 #include <algorithm>
 
+#include "index/postings/roll_wire.h"
+
 namespace mosaic::index {
 namespace {
 
 // Beside the background distance.
 constexpr uint16_t kCutShortBit = 0x8000;
 static_assert(vision::kMaxDistance < kCutShortBit);
+// In the place of the effort.
+constexpr uint8_t kRollCall = UINT8_MAX;
+// In the place of the background distance.
+constexpr uint16_t kRoll = kCutShortBit - 1;
+static_assert(vision::kMaxDistance < kRoll);
 // Beside the number of successors.
 constexpr uint16_t kKeepsListBit = 0x8000;
 
@@ -17,8 +24,10 @@ LookupQuestion::LookupQuestion(const storage::Lookup& lookup) {
   const auto put = [this](std::string_view field) { bytes_.insert(bytes_.end(), field.begin(), field.end()); };
   put(bytes_of(lookup.code));
   put(bytes_of(lookup.wanted_hits));
-  put(bytes_of(lookup.effort));
-  if (lookup.twins.is_on()) {
+  put(bytes_of(lookup.roll ? kRollCall : lookup.effort));
+  if (lookup.roll) {
+    put(bytes_of_call(*lookup.roll));
+  } else if (lookup.twins.is_on()) {
     put(bytes_of(lookup.twins.first_image));
     put(bytes_of(lookup.twins.ordinal));
   } else if (lookup.slice) {
@@ -31,6 +40,10 @@ std::optional<storage::Lookup> parse_question(Word word, std::string_view bytes)
   constexpr size_t kFilterBytes = sizeof(dht::Key) + sizeof(uint16_t);
   ByteReader reader(bytes);
   storage::Lookup lookup{word, reader.read<vision::Code>(), reader.read<uint8_t>(), reader.read<uint8_t>()};
+  if (lookup.effort == kRollCall) {
+    lookup.roll = read_call(reader);
+    return lookup.roll ? std::optional(std::move(lookup)) : std::nullopt;
+  }
   if (bytes.size() == kPlainBytes + kFilterBytes) {
     lookup.twins = {reader.read<dht::Key>(), reader.read<uint16_t>()};
   } else if (!reader.done()) {
@@ -39,14 +52,18 @@ std::optional<storage::Lookup> parse_question(Word word, std::string_view bytes)
   return reader.ok() && reader.done() && lookup.slice < storage::kSlices ? std::optional(lookup) : std::nullopt;
 }
 
-void append_answer(std::string& out, const storage::Nearest& nearest, const vision::Code& code,
+void append_answer(std::string& out, const storage::Nearest& nearest, const storage::Lookup& lookup,
                    std::span<const Plan* const> plans, AnswerMarks marks) {
   const auto [with_plans, keeps_list, is_mending] = marks;
   append(out, static_cast<uint32_t>(std::min<uint64_t>(nearest.list_length, UINT32_MAX)));
-  append(out, static_cast<uint16_t>(nearest.background | (nearest.is_cut_short || is_mending ? kCutShortBit : 0)));
+  const uint16_t background = lookup.roll ? kRoll : nearest.background;
+  append(out, static_cast<uint16_t>(background | (nearest.is_cut_short || is_mending ? kCutShortBit : 0)));
   append(out, nearest.hit_count);
   for (const storage::Hit& hit : nearest.hits()) {
     hit.append_to(out);
+  }
+  if (lookup.roll) {
+    append_roll(out, nearest.roll, lookup.roll->most_named);
   }
   if (plans.empty()) {
     return;
@@ -57,7 +74,7 @@ void append_answer(std::string& out, const storage::Nearest& nearest, const visi
       successors.push_back(plan->successor(stripe));
     }
     if (plan->rule() != Rule::stripe) {
-      successors.push_back(plan->successor_for(code, {}));
+      successors.push_back(plan->successor_for(lookup.code, {}));
     }
   }
   append(out, static_cast<uint16_t>(successors.size() | (keeps_list ? kKeepsListBit : 0)));
@@ -77,6 +94,9 @@ bool parse_answer(std::string_view bytes, storage::Nearest& nearest, Redirect& r
   static_assert(storage::kMaxHits == UINT8_MAX);
   for (size_t hit = 0; hit < nearest.hit_count; ++hit) {
     nearest.hit_slots[hit] = storage::Hit::read(reader);
+  }
+  if (nearest.background == kRoll) {
+    nearest.roll = read_roll(reader);
   }
   if (!reader.done()) {
     const auto count = reader.read<uint16_t>();

@@ -1,7 +1,7 @@
 // A lookup and its answer, packed. See docs/formats/vocabulary.md.
 #pragma once
 
-#include <boost/container/static_vector.hpp>
+#include <boost/container/small_vector.hpp>
 #include <optional>
 #include <span>
 #include <string>
@@ -20,7 +20,7 @@ class LookupQuestion {
   std::string_view bytes() const { return {bytes_.data(), bytes_.size()}; }
 
  private:
-  boost::container::static_vector<char, sizeof(storage::Lookup)> bytes_;
+  boost::container::small_vector<char, sizeof(storage::Lookup)> bytes_;
 };
 
 std::optional<storage::Lookup> parse_question(Word word, std::string_view bytes);
@@ -43,7 +43,7 @@ struct AnswerMarks {
 };
 
 // `plans` are those by which the word is ending or has retired.
-void append_answer(std::string& out, const storage::Nearest& nearest, const vision::Code& code,
+void append_answer(std::string& out, const storage::Nearest& nearest, const storage::Lookup& lookup,
                    std::span<const Plan* const> plans, AnswerMarks marks = {});
 // False if the bytes are malformed.
 bool parse_answer(std::string_view bytes, storage::Nearest& nearest, Redirect& redirect);

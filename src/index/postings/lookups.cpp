@@ -32,6 +32,8 @@ void gather(storage::Nearest& into, const storage::Nearest& more, size_t wanted_
       into.hit_slots[into.hit_count++] = hit;
     }
   }
+  std::ranges::copy(more.roll.members, std::back_inserter(into.roll.members));
+  into.roll.is_full = into.roll.is_full || more.roll.is_full;
   into.is_cut_short = into.is_cut_short || more.is_cut_short;
   // The longest list knows the neighbourhood best.
   if (more.list_length > into.list_length) {
@@ -88,7 +90,7 @@ void Lookups::ask(uint32_t number, dht::Key word, std::vector<dht::Key> others) 
     }
     ++progress.reads_sent;
     ++progress.reads_waiting;
-    session_.add(kLookupService, live, question.bytes(), kTagBit | number);
+    session_.add(lookups_[number].roll ? kRollService : kLookupService, live, question.bytes(), kTagBit | number);
   }
 }
 

@@ -7,6 +7,7 @@
 #include <numeric>
 #include <utility>
 
+#include "index/vocabulary/word_guesses.h"
 #include "search/query/closer_look.h"
 #include "search/query/probes.h"
 
@@ -22,6 +23,7 @@ constexpr std::array<uint8_t, 3> kEfforts{12, 8, 6};
 constexpr uint8_t kExhaustiveEffort = 12;
 // Of a record with the query, for a few hundred descriptors each.
 constexpr Duration kComparisonTime = 100us;
+constexpr float kLeastChanceOfRoll = 0.15F;
 // So many records of pictures fit one message.
 constexpr size_t kRecordsInReply = 12;
 // After so many, the further images that the filter leaves out are taken for more of the same, and not compared.
@@ -67,24 +69,14 @@ Task<Outcome<SearchAnswer>> SearchRun::answer(Time deadline) {
   // Each round reads new records or widens lookups, and there are only so many hits, so this ends.
   do {
     const Time now = clock_.now();
-    const bool leads_to_reads = !round.lookups.empty() || round.twins;
+    const bool leads_to_reads = !round.lookups.empty() || !round.calls.empty() || round.twins;
     co_await run(std::move(round), leads_to_reads ? now + ((deadline - now) * kRoundSharePercent / 100) : deadline);
     if (std::exchange(is_first, false) && TwinSearch::is_needed(query_, findings_)) {
       twins_.emplace(query_, index_.vocabulary());
     }
-    // Each widening reorders the candidates, and to read the best in between would take a round each time.
-    round = follows_crowd_ ? round_for_crowd() : Round();
-    if (round.empty()) {
-      round = next_round();
-    }
+    round = next_round();
     if (round.empty() && demote_similar()) {
       round = next_round();
-    }
-    if (round.empty()) {
-      round = round_for_crowd();
-    } else if (round.lookups.empty() && !follows_crowd_) {
-      // Over long paths a search has time for only a few rounds, so these do not wait for the last records.
-      round.lookups = crowd().to_widen;
     }
   } while (!round.empty() && clock_.now() < deadline);
   // Whatever is still to do may hide a result, so the answer must show it.
@@ -92,7 +84,7 @@ Task<Outcome<SearchAnswer>> SearchRun::answer(Time deadline) {
   for (const dht::Key image : round.records) {
     shortlist_.set_standing(image, Standing::unreadable);
   }
-  co_return conclude();
+  co_return conclude(!round.calls.empty());
 }
 
 std::span<const Candidate> SearchRun::candidates() {
@@ -110,6 +102,12 @@ SearchRun::Round SearchRun::first_round() const {
 
 SearchRun::Round SearchRun::next_round() {
   Round round = round_for_twins();
+  if (round.empty()) {
+    round = round_for_crowd();
+    if (!round.empty() || crowd_.has_given_up()) {
+      return round;
+    }
+  }
   if (round.records.empty()) {
     round.records = shortlist_.worth_reading(candidates(), findings_);
   }
@@ -151,15 +149,13 @@ SearchRun::Round SearchRun::round_for_twins() const {
 }
 
 SearchRun::Round SearchRun::round_for_crowd() {
-  Crowd rest = crowd();
-  Round round{.lookups = std::move(rest.to_widen), .records = std::move(rest.to_read)};
-  follows_crowd_ = !round.empty();
-  return round;
-}
-
-Crowd SearchRun::crowd() const {
   const bool is_decided = verdicts_.count_unbeatable() >= options_.k || options_.min_score >= kScoreOfIdenticalPart;
-  return is_decided ? Crowd() : Crowd::in(findings_, shortlist_, verdicts_);
+  Crowd::Step step = is_decided ? Crowd::Step() : crowd_.next();
+  Round round{.records = std::move(step.to_read), .calls = std::move(step.calls)};
+  // The withheld send no bodies.
+  reads_many_bodies_ =
+      round.records.size() > kRecordsInReply && shortlist_.count_withheld() <= shortlist_.count(Standing::convincing);
+  return round;
 }
 
 Task<> SearchRun::run(Round round, Time deadline) {
@@ -210,12 +206,24 @@ void SearchRun::send(const Round& round) {
   for (const size_t position : round.lookups) {
     look_up(position);
   }
+  for (const Crowd::Call& call : round.calls) {
+    call_roll(call);
+  }
+}
+
+void SearchRun::call_roll(const Crowd::Call& call) {
+  const vision::Code& code = query_.body.codes[findings_[call.position].descriptor];
+  // A crowd spreads over borders that a lookup has no budget to cross.
+  const index::WordGuesses guesses(index_.vocabulary(), {&code, 1}, {&kLeastChanceOfRoll, 1});
+  for (const index::WordGuess& guess : guesses.of(0)) {
+    if (guess.own || !guess.striped) {
+      flight_->owners.push_back(kOfCalls + call.number);
+      flight_->lookups.add({.word = guess.word, .code = code, .roll = call.roll});
+    }
+  }
 }
 
 void SearchRun::send_ahead() {
-  if (follows_crowd_) {
-    return;
-  }
   // Twins are asked for once this flight has ended, so nothing may prolong it.
   if (clock_.now() >= flight_->takes_more_until || (!twins_ && TwinSearch::is_needed(query_, findings_))) {
     return;
@@ -260,7 +268,7 @@ void SearchRun::read_record(dht::Key image, CodeSample sample) {
 }
 
 dht::ReadSession& SearchRun::session_for_record() {
-  if (!follows_crowd_) {
+  if (!reads_many_bodies_) {
     return flight_->session;
   }
   std::list<dht::ReadSession>& sessions = flight_->crowd_sessions;
@@ -288,12 +296,18 @@ void SearchRun::on_lookup(size_t owner, const storage::Nearest* answer) {
     twins_->add(answer);
     return;
   }
-  candidates_.reset();
+  const bool is_call = owner >= kOfCalls;
+  Asked& asked = asked_[is_call ? crowd_.position_of(owner - kOfCalls) : owner];
   if (answer == nullptr) {
-    asked_[owner].failed = true;
+    asked.failed = true;
     return;
   }
-  asked_[owner].cut_short = asked_[owner].cut_short || answer->is_cut_short;
+  asked.cut_short = asked.cut_short || answer->is_cut_short;
+  if (is_call) {
+    crowd_.add(owner - kOfCalls, answer->roll);
+    return;
+  }
+  candidates_.reset();
   Findings& found = findings_[owner];
   found.add(answer->hits(), answer->background);
   if (neighbourhoods_) {
@@ -348,6 +362,7 @@ Task<> SearchRun::compare(dht::Key image, Record record, Promise<> done) {
 }
 
 Standing SearchRun::take_verdict(Verdicts::Compared compared) {
+  crowd_.note(compared);
   if (compared.record.live() || compared.record.has_more_publishers) {
     return verdicts_.add(std::move(compared));
   }
@@ -360,7 +375,7 @@ Standing SearchRun::take_verdict(Verdicts::Compared compared) {
   return Standing::excluded;
 }
 
-Outcome<SearchAnswer> SearchRun::conclude() {
+Outcome<SearchAnswer> SearchRun::conclude(bool has_calls_left) {
   SearchAnswer answer;
   answer.words.failed = static_cast<uint32_t>(std::ranges::count_if(asked_, &Asked::failed));
   answer.words.answered = static_cast<uint32_t>(asked_.size()) - answer.words.failed;
@@ -373,7 +388,7 @@ Outcome<SearchAnswer> SearchRun::conclude() {
   answer.unverified =
       static_cast<uint32_t>(shortlist_.count(Standing::unreadable) + shortlist_.count_cut_short(findings_) +
                             std::ranges::count_if(asked_, &Asked::cut_short) + (twins_ && !twins_->complete() ? 1 : 0));
-  answer.unverified += crowd().is_cut_short ? 1 : 0;
+  answer.unverified += has_calls_left || crowd_.is_cut_short() ? 1 : 0;
 
   note_distinct_votes();
   answer.results = std::move(verdicts_).results();

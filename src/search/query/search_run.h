@@ -70,10 +70,11 @@ class SearchRun {
     std::vector<size_t> lookups;
     std::vector<dht::Key> records;
     std::vector<dht::Key> probes;
+    std::vector<Crowd::Call> calls;
     // The next page of `twins_`.
     bool twins = false;
 
-    bool empty() const { return lookups.empty() && records.empty() && probes.empty() && !twins; }
+    bool empty() const { return lookups.empty() && records.empty() && probes.empty() && calls.empty() && !twins; }
   };
 
   // The reads under way. It ends when all are answered, with any that were added meanwhile.
@@ -85,13 +86,15 @@ class SearchRun {
     // several.
     std::list<dht::ReadSession> crowd_sessions;
     index::Lookups lookups;
-    // For each of those its position in `findings_`, or kOfTwins. A descriptor may ask several words.
+    // For each of those its position in `findings_`, kOfCalls plus a call's number, or kOfTwins. A descriptor
+    // may ask several words.
     std::vector<size_t> owners;
     size_t lookups_ended = 0;
     Time deadline;
     // Reads that are added later might not be answered by the deadline.
     Time takes_more_until;
   };
+  static constexpr size_t kOfCalls = SIZE_MAX / 2;
   static constexpr size_t kOfTwins = SIZE_MAX;
 
   // Best first, by all that is known now.
@@ -102,15 +105,15 @@ class SearchRun {
   // Only a copy fills one of the places that were asked for. Returns whether some that seemed to do so do not.
   bool demote_similar();
   Round round_for_twins() const;
-  Round round_for_crowd();
   // Empty if none of its images could become a result.
-  Crowd crowd() const;
+  Round round_for_crowd();
 
   Task<> run(Round round, Time deadline);
   void send(const Round& round);
   // Sends what the verdicts on the hits so far may well call for.
   void send_ahead();
   void look_up(size_t position);
+  void call_roll(const Crowd::Call& call);
   void read_record(dht::Key image, CodeSample sample = {});
   dht::ReadSession& session_for_record();
   void on_read(uint64_t tag, std::optional<std::string_view> answer);
@@ -120,7 +123,7 @@ class SearchRun {
   Task<> compare(dht::Key image, Record record, Promise<> done);
   Standing take_verdict(Verdicts::Compared compared);
 
-  Outcome<SearchAnswer> conclude();
+  Outcome<SearchAnswer> conclude(bool has_calls_left);
 
   Clock& clock_;
   SpareCores& spare_cores_;
@@ -151,9 +154,10 @@ class SearchRun {
   std::vector<dht::Key> records_read_;
   // Their flight ended before the search's time did.
   std::vector<dht::Key> overdue_;
-  // The latest round is the crowd's.
-  bool follows_crowd_ = false;
+  // The latest round does.
+  bool reads_many_bodies_ = false;
   Verdicts verdicts_{query_};
+  Crowd crowd_{findings_, shortlist_, verdicts_};
   // Those of the current round.
   std::vector<Future<>> comparisons_;
   TaskScope comparing_;

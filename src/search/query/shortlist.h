@@ -23,14 +23,13 @@ class Shortlist {
   Shortlist(size_t wanted_results, bool exhaustive) : wanted_results_(wanted_results), exhaustive_(exhaustive) {}
 
   size_t wanted_results() const { return wanted_results_; }
+  bool is_exhaustive() const { return exhaustive_; }
   Standing standing(dht::Key image) const;
   void set_standing(dht::Key image, Standing standing) { images_[image].standing = standing; }
   size_t count(Standing standing) const;
   size_t count_withheld() const { return count(Standing::removed) + count(Standing::excluded); }
   // The convincing images, and the withheld ones beyond those that may well be strangers.
   size_t count_possible_copies() const;
-  // For the images that may become results, and for the reads of one round.
-  size_t places() const;
 
   // Takes one lookup's answer, and returns the images that it makes obvious enough to read before the others answer.
   std::vector<dht::Key> obvious_after(const Findings& found);
@@ -87,6 +86,8 @@ class Shortlist {
   // The positions of lookups whose hits are taken up by copies, by images that cannot be returned, or by ones that are
   // being read, while results are still lacking: others may hide behind those hits.
   std::vector<size_t> crowded_lookups(std::span<const Findings> findings) const;
+  // For the images that may become results, and for the reads of one round.
+  size_t places() const;
   // How many further reads should fill the results, where most prove copies.
   size_t count_lacking() const;
   size_t places_for_withheld() const;

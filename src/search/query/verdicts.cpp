@@ -71,6 +71,16 @@ Region region_of(vision::Area area, uint32_t width, uint32_t height) {
   return {.x = x, .y = y, .width = std::min(area.width / across, 1 - x), .height = std::min(area.height / down, 1 - y)};
 }
 
+std::vector<vision::Likeness> Verdicts::Compared::pairs() const {
+  std::vector<vision::Likeness> all = geometry ? geometry->pairs : std::vector<vision::Likeness>();
+  for (const vision::CodeMatch& match : matches) {
+    if (match.weight >= kCountedWeight) {
+      all.push_back({.distance = match.distance, .query = match.query});
+    }
+  }
+  return all;
+}
+
 Verdicts::Compared Verdicts::compare(const QueryImage& query, Record record) {
   const Body body = std::exchange(record.body, {});
   Compared compared{.record = std::move(record)};

@@ -36,6 +36,9 @@ Region region_of(vision::Area area, uint32_t width, uint32_t height);
 class Verdicts {
  public:
   struct Compared {
+    // The query's descriptors that it has, and how near. They say nothing of the image's own.
+    std::vector<vision::Likeness> pairs() const;
+
     Record record;
     // Where both images have keypoints. Otherwise `matches` are the evidence.
     std::optional<vision::Evidence> geometry;
@@ -64,14 +67,14 @@ class Verdicts {
   // Those that no image can beat which has only this share of the query. With keypoints, a small crop can beat all but
   // the unbeatable.
   size_t count_above_any_part(double share) const;
-  // For each of the query's descriptors, how many images match it. Those that were compared by geometry do not count.
-  std::vector<uint16_t> count_sharers() const;
   // The images that `results` would call identical or copies, sorted.
   std::vector<dht::Key> copies() const;
   // Best first, without the records that are unlike the query.
   std::vector<SearchResult> results() &&;
 
  private:
+  // For each of the query's descriptors, how many images match it. Those that were compared by geometry do not count.
+  std::vector<uint16_t> count_sharers() const;
   void weigh_overlays();
   std::optional<SearchResult> judge_by_geometry(const Compared& compared) const;
   std::optional<SearchResult> judge_by_codes(const Compared& compared) const;

@@ -127,9 +127,6 @@ void Findings::add(std::span<const storage::Hit> more, uint16_t their_background
   if (background == 0) {
     background = their_background;
   }
-  if (wanted_hits > kFirstHits && unwidened_hits.empty()) {
-    unwidened_hits.assign(hits.begin(), hits.end());
-  }
   hits.insert(hits.end(), more.begin(), more.end());
   std::ranges::sort(hits, {}, [](const storage::Hit& hit) { return std::tuple(hit.image, hit.distance, hit.ordinal); });
   hits.erase(std::ranges::unique(hits, {}, &storage::Hit::image).begin(), hits.end());
@@ -137,12 +134,9 @@ void Findings::add(std::span<const storage::Hit> more, uint16_t their_background
   hits.resize(std::min<size_t>(hits.size(), wanted_hits));
 }
 
-std::span<const storage::Hit> Findings::first_hits() const {
-  const auto all = unwidened_hits.empty() ? std::span(hits.data(), hits.size()) : std::span(unwidened_hits);
-  return all.first(std::min<size_t>(all.size(), kFirstHits));
+bool Findings::may_hide_matches() const {
+  return full() && !is_rolled && static_cast<float>(hits.back().distance) < kFarthestMatch;
 }
-
-bool Findings::may_hide_matches() const { return full() && static_cast<float>(hits.back().distance) < kFarthestMatch; }
 
 uint16_t Findings::limit_of_near() const {
   return static_cast<uint16_t>(std::min(kFarthestMatch, kNearShareOfBackground * static_cast<float>(background + 1)));
@@ -158,10 +152,6 @@ uint16_t Findings::limit_of_hidden() const {
                           : limit_of_near();
 }
 
-bool Findings::may_match(const storage::Hit& hit) const {
-  return static_cast<float>(hit.distance) < kNeverClose || hit.distance < limit_of_near();
-}
-
 float Findings::distinction(const storage::Hit& hit) const {
   const float last = full() ? static_cast<float>(hits.back().distance)
                             : std::max(kLastShareOfBackground * static_cast<float>(background), kNeverClose);
@@ -173,9 +163,11 @@ float Findings::closeness(const storage::Hit& hit) const {
                   std::clamp(kCloseShareOfBackground * static_cast<float>(background), kAlwaysClose, kNeverClose));
 }
 
-bool is_about_as_near(uint16_t distance, uint16_t other) {
-  return static_cast<float>(distance) <= kSpreadOfCrowd * static_cast<float>(other);
+uint16_t farthest_beside(uint16_t distance) {
+  return static_cast<uint16_t>(kSpreadOfCrowd * static_cast<float>(distance));
 }
+
+bool is_about_as_near(uint16_t distance, uint16_t other) { return distance <= farthest_beside(other); }
 
 uint16_t median_of(std::vector<uint16_t> distances) {
   const auto middle = distances.begin() + (std::ssize(distances) / 2);

@@ -24,15 +24,13 @@ struct Findings {
   uint16_t background = 0;
   // The descriptor lies on a caption, a frame or a backdrop that an unrelated image has too, and so it does not vote.
   bool on_overlay = false;
+  // Its roll has been called, so its hits hide nothing more.
+  bool is_rolled = false;
   // Nearest first, one for each image, and at most `wanted_hits`.
   boost::container::small_vector<storage::Hit, size_t{2} * kFirstHits> hits;
-  // What `hits` were before the first longer answer came, if one has.
-  std::vector<storage::Hit> unwidened_hits;
 
   // Merges in an answer from another word, or a longer one from the same.
   void add(std::span<const storage::Hit> more, uint16_t their_background);
-  // Those of the first answers.
-  std::span<const storage::Hit> first_hits() const;
   // Whether the index may hold further hits.
   bool full() const { return hits.size() == wanted_hits; }
   // Whether those may be near enough to say anything.
@@ -47,8 +45,6 @@ struct Findings {
   bool may_hide_copies() const { return is_all_near() || may_be_swamped(); }
   // How far the copies that it may hide would be.
   uint16_t limit_of_hidden() const;
-  // Whether an edited copy may be that far, even if nearer copies make up the background.
-  bool may_match(const storage::Hit& hit) const;
   // From 0 to 1: how far the hit stands out from the last one. Unrelated images give about 0.1.
   float distinction(const storage::Hit& hit) const;
   // From 0 to 1: how much nearer the hit is than unrelated postings tend to come, whatever the other hits.
@@ -57,6 +53,8 @@ struct Findings {
   float crowding() const { return full() && !on_overlay ? closeness(hits.back()) : 0; }
 };
 
+// How far the other hits of one crowd may be.
+uint16_t farthest_beside(uint16_t distance);
 // Whether two hits could well be of one crowd, given that `distance` is not the less.
 bool is_about_as_near(uint16_t distance, uint16_t other);
 // REQUIRES: there is one at least.

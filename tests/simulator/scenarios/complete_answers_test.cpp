@@ -1,7 +1,6 @@
 // An answer has the best copies, or says that it is partial.
 #include <gtest/gtest.h>
 
-#include "tests/open_bug.h"
 #include "tests/simulator/simulation.h"
 #include "tests/vision/made_up_descriptors.h"
 #include "vision/missing_views.h"
@@ -42,26 +41,30 @@ TEST_P(WeakerCopies, HideNoBetterOneFromACompleteAnswer) {
   for (int i = 0; i < GetParam(); ++i) {
     publish(vision::joined(vision::edited(original, 0, 50, random), fresh(30)));
   }
-  for (const SearchOptions& options : std::vector<SearchOptions>{{}, {.k = 1}, {.min_score = 0.9}}) {
+  for (uint64_t read = 0; const SearchOptions& options : std::vector<SearchOptions>{{}, {.k = 1}, {.min_score = 0.9}}) {
     const SearchAnswer answer = ask({.descriptors = original}, options);
-    EXPECT_EQ(answer.partial(), GetParam() > 1530);
-    EXPECT_TRUE(answer.partial() || (!answer.results.empty() && answer.results[0].record.id == best));
+    EXPECT_FALSE(answer.partial());
+    EXPECT_EQ(answer.results.at(0).record.id, best);
+    EXPECT_LE(peer.node->searcher().candidates_read() - std::exchange(read, peer.node->searcher().candidates_read()),
+              30);
   }
 }
 
 INSTANTIATE_TEST_SUITE_P(Of, WeakerCopies, testing::Values(30, 600, 1600));
 
 // They are the background of their own lookups, so no hit looks near, and none recurs.
-TEST_F(CompleteAnswers, ThousandsOfFaintCopiesAreFoundAndMakeTheAnswerPartial) {
+TEST_F(CompleteAnswers, ThousandsOfFaintCopiesHideNoBetterOne) {
   const Descriptors picture = fresh(40);
+  const ImageId best = publish(vision::edited(picture, 7, 0, random));
   for (int i = 0; i < 4000; ++i) {
     publish(vision::edited(picture, 10, 0, random));
   }
   simulation.require_settling();
   for (const size_t k : {1, 10, 1, 10}) {
     const SearchAnswer answer = ask({.descriptors = vision::edited(picture, 6, 0, random)}, {.k = k, .min_score = 0.5});
-    EXPECT_TRUE(answer.partial());
-    EXPECT_EQ(answer.results.size(), k);
+    EXPECT_FALSE(answer.partial());
+    ASSERT_EQ(answer.results.size(), k);
+    EXPECT_EQ(answer.results[0].record.id, best);
   }
 }
 
@@ -107,7 +110,7 @@ TEST_F(CompleteAnswers, AreGivenAmongOverFifteenHundredCopies) {
   for (int i = 0; i < 1600; ++i) {
     publish(vision::edited(picture, 2, 0, random));
   }
-  expect_open_bug("crowds-keep-searches-partial", !ask({.descriptors = picture}).partial());
+  EXPECT_FALSE(ask({.descriptors = picture}).partial());
 }
 
 TEST_F(CompleteAnswers, OtherPicturesWithAllItsDetailsHideNoCopy) {
