@@ -11,3 +11,6 @@ target_link_libraries(full_size_peer PRIVATE mosaic_tools)
 if(NOT MOSAIC_SANITIZE)
   target_sources(full_size_peer PRIVATE src/runtime/real/block_cache.cpp)
 endif()
+
+add_executable(packing_cost bench/store/packing_cost.cpp)
+target_link_libraries(packing_cost PRIVATE mosaic_vision)
