@@ -1,5 +1,6 @@
 #include "members/guest_rights.h"
 
+#include "dht/entry_wire.h"
 #include "dht/context.h"
 #include "dht/routing.pb.h"
 #include "dht/routing_methods.h"
@@ -61,7 +62,7 @@ bool may_write(const dht::Entry& entry, Way way) {
 
 // A guest's searches delete the leftovers that they meet. Nothing depends on that, so those are only taken out.
 bool screen_entries(std::string& entries, Way way) {
-  const std::optional<dht::Batch> batch = dht::Batch::parse(entries);
+  const std::optional<dht::Batch> batch = dht::batch_from_wire(entries);
   if (!batch) {
     return false;
   }
@@ -73,7 +74,7 @@ bool screen_entries(std::string& entries, Way way) {
       return false;
     }
   }
-  entries = kept.bytes();
+  entries = to_wire(kept);
   return true;
 }
 

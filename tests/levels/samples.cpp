@@ -2,6 +2,7 @@
 // another instead.
 #include <fmt/format.h>
 
+#include "dht/entry_wire.h"
 #include "dht/directory/directory.h"
 #include "dht/gossip/fact_store.h"
 #include "dht/reads/read_server.h"
@@ -114,6 +115,7 @@ void print_entries() {
   layout::add_intent(batch, id, slot, kVersion);
   layout::add_claim(batch, slot, kVersion);
   print("entries", batch.bytes());
+  print("entries-on-the-wire", to_wire(batch));
   print("names", layout::slot_name(layout::kListingKind, id, slot) + layout::tombstone_name(id, slot.publisher) +
                      layout::Seal{id, slot, kVersion}.name());
   print("body", layout::encode_body({.codes = {kCode}, .keypoints = {kKeypoint}}));

@@ -4,6 +4,7 @@
 #include <deque>
 #include <list>
 
+#include "dht/entry_wire.h"
 #include "dht/common_wire.h"
 #include "dht/replication/piece.h"
 #include "dht/replication/stretch.h"
@@ -219,7 +220,7 @@ class Difference::Pull {
       owner_.unsynced_bytes_ += reply->entries().size();
       is_intact_ &= reply->intact();
       source->run = source->run.value_or(from_wire(reply->source()));
-      if (owner_.take(config_, source->contact, reply->verdict(), std::move(*reply->mutable_entries())) &&
+      if (owner_.take(config_, source->contact, reply->verdict(), reply->entries()) &&
           source->run == from_wire(reply->source())) {
         co_return reply;
       }
@@ -267,7 +268,7 @@ Task<std::optional<wire::RecentReply>> Difference::pull_recent(Config config, tr
   }
   std::ranges::sort(*request.mutable_held());
   while (auto reply = co_await context_.rpc.ask<wire::RecentReply>(from, method::kRecent, request, kPageTimeout)) {
-    if (!take(config, from, reply->verdict(), std::move(*reply->mutable_entries()))) {
+    if (!take(config, from, reply->verdict(), reply->entries())) {
       break;
     }
     // A source that has restarted, or has forgotten a batch since the first page, says on the last that it lacks some.
@@ -291,7 +292,7 @@ Replica* Difference::admitted_in(const Config& config) {
                                                                                                             : nullptr;
 }
 
-bool Difference::take(const Config& config, transport::Contact from, wire::Verdict verdict, std::string entries) {
+bool Difference::take(const Config& config, transport::Contact from, wire::Verdict verdict, std::string_view entries) {
   Replica* replica = admitted_in(config);
   if (replica == nullptr) {
     return false;
@@ -300,7 +301,7 @@ bool Difference::take(const Config& config, transport::Contact from, wire::Verdi
     replicas_.teach(from, *replica);
   }
   bytes_received_ += entries.size();
-  const std::optional<Batch> batch = Batch::parse(std::move(entries));
+  const std::optional<Batch> batch = batch_from_wire(entries);
   return verdict == wire::GRANTED && batch && replicas_.store(*replica, *batch);
 }
 

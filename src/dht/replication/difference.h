@@ -36,7 +36,7 @@ class Difference {
   // The replica, unless this peer's admission in `config` has ended, or the epoch if it has none.
   Replica* admitted_in(const Config& config);
   // Stores what a source has granted, while that admission lasts. Teaches a source that is behind.
-  bool take(const Config& config, transport::Contact from, wire::Verdict verdict, std::string entries);
+  bool take(const Config& config, transport::Contact from, wire::Verdict verdict, std::string_view entries);
   // Until when to rest after reading that much of this peer's own copy. The source reads about as much, so this paces
   // both.
   Time pay_for_reading(const Config& config, size_t bytes);

@@ -6,6 +6,7 @@
 #include <map>
 #include <utility>
 
+#include "dht/entry_wire.h"
 #include "dht/directory/route_table.h"
 #include "dht/flow/patience.h"
 
@@ -192,7 +193,7 @@ Task<WriteResult> Hubs::write_share(size_t zone, Batch batch, WriteOptions optio
       break;
     }
     wire::HubWrite request;
-    request.set_entries(batch.bytes());
+    request.set_entries(to_wire(batch));
     const std::optional<transport::Reply> reply =
         co_await ask(*hub, std::exchange(request, {}).SerializeAsString(), options.deadline);
     if (!reply || !outcome.ParseFromString(reply->body)) {
@@ -210,7 +211,7 @@ Task<WriteResult> Hubs::write_share(size_t zone, Batch batch, WriteOptions optio
 
 Task<wire::WriteReply::Outcome> Hubs::take(wire::HubWrite request) {
   wire::WriteReply::Outcome outcome;
-  const std::optional<Batch> batch = Batch::parse(std::move(*request.mutable_entries()));
+  const std::optional<Batch> batch = batch_from_wire(request.entries());
   const uint64_t upload = admission_.upload_limit();
   const size_t room = upload == 0 ? kMaxBytesHeld : std::min(kMaxBytesHeld, upload / kCollectionsInASecond);
   if (!batch || batch->empty() || bytes_held_ + batch->bytes().size() > room) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "dht/entry_wire.h"
 #include "dht/common_wire.h"
 
 namespace mosaic::dht {
@@ -132,7 +133,7 @@ Task<wire::WriteReply> Replicator::take_write(wire::WriteRequest request, bool b
   size_t reason_bytes = 0;
   for (wire::WriteRequest::Part& part : *request.mutable_parts()) {
     wire::WriteReply::Outcome* outcome = reply.add_outcomes();
-    if (const std::optional<Batch> batch = Batch::parse(std::move(*part.mutable_entries()))) {
+    if (const std::optional<Batch> batch = batch_from_wire(part.entries())) {
       for (auto& [first, entries] : admit(*batch, part, background, *outcome, reason_bytes)) {
         Replica& replica = *replicas_.containing(first);
         const bool may_come_again = part.only_in_epoch() != 0;
@@ -254,7 +255,7 @@ Task<wire::ForwardReply> Replicator::take_forward(wire::Forward forward) {
       reply.add_verdicts(replicas_.answer_mismatch(range, part.at().epoch(), *reply.mutable_newer()));
       continue;
     }
-    const std::optional<Batch> batch = Batch::parse(std::move(*part.mutable_entries()));
+    const std::optional<Batch> batch = batch_from_wire(part.entries());
     const bool is_meant = forward.trial() ? replica->place() && replica->me()->suspended : replica->holds();
     const bool stored = is_meant && batch && apply(*replica, *batch);
     if (stored) {
@@ -352,7 +353,7 @@ Task<> Replicator::pass_on(Message message, std::shared_ptr<Race> race) {
   for (const std::shared_ptr<Round>& round : rounds) {
     wire::Forward::Part& part = *forward.add_parts();
     *part.mutable_at() = range_epoch(round->config);
-    part.set_entries(round->entries.bytes());
+    part.set_entries(to_wire(round->entries));
   }
   const Detours::Errand errand{.holder = holder,
                                .key = rounds.front()->config.range.first,

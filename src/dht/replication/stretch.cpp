@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "dht/entry_wire.h"
+
 namespace mosaic::dht {
 namespace {
 
@@ -115,7 +117,7 @@ void find_missing(Store& store, const Stretch& stretch, const wire::DifferenceRe
   if (next) {
     *reply.mutable_resume() = to_wire(*next);
   }
-  reply.set_entries(missing.bytes());
+  reply.set_entries(to_wire(missing));
 }
 
 }  // namespace mosaic::dht

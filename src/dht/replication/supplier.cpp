@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "dht/entry_wire.h"
 #include "dht/common_wire.h"
 #include "dht/replication/stretch.h"
 
@@ -61,7 +62,7 @@ wire::RecentReply Supplier::answer(const wire::RecentRequest& request) const {
       }
     }
   }
-  reply.set_entries(page.bytes());
+  reply.set_entries(to_wire(page));
   reply.set_verdict(replica->holds() && replica->config().range == range ? wire::GRANTED : wire::REFUSED);
   reply.set_complete(replica->recent_writes().has_all_after(request.since()));
   reply.set_uneven(replica->recent_writes().overflowed());

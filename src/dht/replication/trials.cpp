@@ -1,5 +1,6 @@
 #include "dht/replication/trials.h"
 
+#include "dht/entry_wire.h"
 #include "dht/common_wire.h"
 #include "transport/frame.h"
 
@@ -21,7 +22,7 @@ void add_missed(Replica& replica, size_t member, size_t allowed, wire::Forward& 
       }
       wire::Forward::Part& part = *trial.add_parts();
       *part.mutable_at() = range_epoch(replica.config());
-      part.set_entries(write.batch.bytes());
+      part.set_entries(to_wire(write.batch));
       bytes += part.ByteSizeLong();
       replica.note_tried(member, write.stored_at);
     }
@@ -64,7 +65,7 @@ void add_deletions(Replica& replica, size_t member, size_t allowed, wire::Forwar
   if (!deletions.empty()) {
     wire::Forward::Part& part = *trial.add_parts();
     *part.mutable_at() = range_epoch(replica.config());
-    part.set_entries(deletions.bytes());
+    part.set_entries(to_wire(deletions));
   }
 }
 

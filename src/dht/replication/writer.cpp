@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "dht/entry_wire.h"
 #include "dht/replication/retry_pause.h"
 
 namespace mosaic::dht {
@@ -268,7 +269,7 @@ Task<bool> Writer::send(std::vector<Parcel> parcels, bool background) {
   for (const Parcel& parcel : parcels) {
     const std::shared_ptr<const Job> job = parcel.job.lock();
     wire::WriteRequest::Part& part = *request.add_parts();
-    part.set_entries(parcel.batch.bytes());
+    part.set_entries(to_wire(parcel.batch));
     part.set_only_in_epoch(job->options.only_in_epoch.value_or(0));
     part.set_past_guards(job->options.past_guards);
     part.set_wants_version(job->extras.wants_version);

@@ -1,6 +1,8 @@
 // A first holder that dies leaves writes at only some holders. They must compare soon, whatever comes in between.
 #include "tests/simulator/scenarios/puppet_stage.h"
 
+#include "dht/entry_wire.h"
+
 namespace mosaic::dht {
 namespace {
 
@@ -12,7 +14,7 @@ class Comparison : public PuppetStage {
         wire::DifferenceReply reply;
         *reply.mutable_source() = to_wire(puppet.info);
         reply.set_verdict(supplying ? wire::GRANTED : wire::REFUSED);
-        reply.set_entries(value_at_key().bytes());
+        reply.set_entries(to_wire(value_at_key()));
         return reply;
       });
     }

@@ -1,4 +1,5 @@
 #include "dht/placement/config_draft.h"
+#include "dht/entry_wire.h"
 #include "tests/simulator/scenarios/puppet_stage.h"
 #include "transport/frame.h"
 
@@ -61,7 +62,7 @@ TEST_F(CopyRules, RecentWritesComeOnlyFromAHolderThatKnowsTheReturnersEpoch) {
   const wire::RecentReply reply = recent_writes(config(3, 1), 1);
   EXPECT_EQ(reply.verdict(), wire::GRANTED);
   EXPECT_TRUE(reply.complete());
-  EXPECT_EQ(reply.entries(), value_at_key().bytes());
+  EXPECT_EQ(reply.entries(), to_wire(value_at_key()));
   restart_after_power_cut();
   EXPECT_EQ(recent_writes(config(3, 1), 1).verdict(), wire::REFUSED);
 }

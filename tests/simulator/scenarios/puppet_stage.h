@@ -7,6 +7,7 @@
 #include <deque>
 
 #include "dht/common_wire.h"
+#include "dht/entry_wire.h"
 #include "dht/consensus/replica.h"
 #include "dht/context.h"
 #include "runtime/simulated/world.h"
@@ -114,7 +115,7 @@ class PuppetStage : public ::testing::Test {
     wire::Forward forward;
     wire::Forward::Part& part = *forward.add_parts();
     *part.mutable_at() = range_epoch(in);
-    part.set_entries(value_at_key().bytes());
+    part.set_entries(to_wire(value_at_key()));
     return ask<wire::ForwardReply>(puppets.front(), method::kForward, forward).verdicts(0);
   }
 
