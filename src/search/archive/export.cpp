@@ -50,13 +50,18 @@ class RecordItem {
     for (const char kind : {layout::kSummaryKind, layout::kBodyKind}) {
       const std::string name = layout::part_name(kind, record_.id);
       if (const auto part = has_live_listing_ ? store_.get(record_.id.key, name) : std::nullopt) {
-        entries_.add({record_.id.key, name, part->version, part->value});
+        entries_.add({record_.id.key, name, part->version, kind == layout::kBodyKind ? in_full(part->value) : part->value});
       }
     }
     return std::move(entries_);
   }
 
  private:
+  std::string in_full(const std::string& body) const {
+    const std::optional<Body> parsed = record_.parse_own_body(body);
+    return parsed ? layout::encode_body_in_full(*parsed) : body;
+  }
+
   storage::DiskStore& store_;
   StoredRecord record_;
   dht::Batch entries_;

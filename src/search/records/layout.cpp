@@ -6,6 +6,7 @@
 
 #include "runtime/hash.h"
 #include "search/records/records.pb.h"
+#include "vision/packed_code.h"
 
 namespace mosaic::search::layout {
 
@@ -16,6 +17,11 @@ std::vector<T> unpack_all(std::string_view bytes) {
   std::vector<T> values(bytes.size() / sizeof(T));
   bytes.copy(reinterpret_cast<char*>(values.data()), values.size() * sizeof(T));
   return values;
+}
+
+std::string with_geometry(std::string codes, const Body& body) {
+  codes.append(bytes_of_all(std::span(body.keypoints))).append(bytes_of_all(std::span(body.insets)));
+  return codes;
 }
 
 }  // namespace
@@ -88,23 +94,43 @@ Tag Geometry::tag() const {
 }
 
 std::string encode_body(const Body& body) {
-  return std::string(bytes_of_all(std::span(body.codes)))
-      .append(bytes_of_all(std::span(body.keypoints)))
-      .append(bytes_of_all(std::span(body.insets)));
+  const size_t code_bytes = body.codes.size() * sizeof(vision::Code);
+  std::string bytes;
+  bytes.reserve(code_bytes);
+  for (const vision::Code& code : body.codes) {
+    bytes += vision::pack(code).bytes();
+  }
+  bytes = with_geometry(std::move(bytes), body);
+  return bytes.size() < code_bytes ? std::move(bytes) : encode_body_in_full(body);
+}
+
+std::string encode_body_in_full(const Body& body) {
+  return with_geometry(std::string(bytes_of_all(std::span(body.codes))), body);
 }
 
 std::optional<Body> parse_body(std::string_view bytes, const Summary& summary) {
   const size_t code_bytes = summary.descriptor_count * sizeof(vision::Code);
-  const size_t keypoint_bytes = summary.descriptor_count * sizeof(vision::Keypoint);
-  const std::string_view insets = bytes.substr(std::min(bytes.size(), code_bytes + keypoint_bytes));
-  const bool has_keypoints = bytes.size() >= code_bytes + keypoint_bytes;
-  if ((bytes.size() != code_bytes && !has_keypoints) || insets.size() % sizeof(vision::Inset) != 0 ||
+  ByteReader reader(bytes);
+  Body body;
+  if (bytes.size() < code_bytes) {
+    body.codes.resize(summary.descriptor_count);
+    vision::Unpacker unpacker;
+    for (vision::Code& code : body.codes) {
+      unpacker.read(reader, code);
+    }
+    unpacker.finish();
+  } else {
+    body.codes = unpack_all<vision::Code>(reader.take(code_bytes));
+  }
+  const size_t keypoint_bytes = reader.done() ? 0 : summary.descriptor_count * sizeof(vision::Keypoint);
+  const std::string_view keypoints = reader.take(keypoint_bytes);
+  const std::string_view insets = reader.rest();
+  if (!reader.ok() || insets.size() % sizeof(vision::Inset) != 0 ||
       insets.size() > vision::kMaxInsets * sizeof(vision::Inset)) {
     return std::nullopt;
   }
-  Body body{.codes = unpack_all<vision::Code>(bytes.substr(0, code_bytes))};
   if (summary.keypoint_count > 0) {
-    body.keypoints = unpack_all<vision::Keypoint>(bytes.substr(code_bytes, keypoint_bytes));
+    body.keypoints = unpack_all<vision::Keypoint>(keypoints);
     body.insets = unpack_all<vision::Inset>(insets);
   }
   return body;

@@ -104,7 +104,10 @@ struct Geometry {
   uint32_t detail() const { return (keypoints.empty() ? 0 : 2) + (summary.width == 0 ? 0 : 1); }
 };
 
+// Its codes are packed, unless it would still be as long as they are in full. So its length tells which they are.
 std::string encode_body(const Body& body);
+// For archives, which every release can read.
+std::string encode_body_in_full(const Body& body);
 // Nothing unless the bytes hold as many codes as the summary gives. A torn write can pair the summary of one publish
 // with the body of another. Their codes are the same, but keypoints and insets are given only if both have keypoints.
 std::optional<Body> parse_body(std::string_view bytes, const Summary& summary);

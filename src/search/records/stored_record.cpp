@@ -328,14 +328,21 @@ std::vector<StoredListing> StoredRecord::unsettled_listings(storage::DiskStore& 
   return unsettled;
 }
 
+std::optional<Body> StoredRecord::parse_own_body(std::string_view bytes) const {
+  if (!summary) {
+    return std::nullopt;
+  }
+  // Its length tells whether it has keypoints.
+  const uint16_t count = summary->descriptor_count;
+  return layout::parse_body(bytes, {.descriptor_count = count, .keypoint_count = count});
+}
+
 std::optional<StoredBody> StoredRecord::read_body(storage::DiskStore& store) const {
   const std::optional<storage::StoredValue> stored = store.get(id.key, layout::part_name(layout::kBodyKind, id));
   if (!summary || !stored || stored->version < fence) {
     return std::nullopt;
   }
-  // Its length tells whether it has keypoints.
-  const uint16_t count = summary->descriptor_count;
-  std::optional<Body> body = layout::parse_body(stored->value, {.descriptor_count = count, .keypoint_count = count});
+  std::optional<Body> body = parse_own_body(stored->value);
   return body ? std::optional(StoredBody{stored->version, std::move(*body)}) : std::nullopt;
 }
 

@@ -124,6 +124,8 @@ struct StoredRecord {
   std::optional<StoredBody> read_body(storage::DiskStore& store) const;
   // From the body of any publish, since all have the same codes. Empty if there is no body or no summary.
   Body read_any_body(storage::DiskStore& store) const;
+  // With the keypoints that it has, whatever the summary says of them.
+  std::optional<Body> parse_own_body(std::string_view bytes) const;
   // The one that this live listing's publisher sent. Empty if there is none.
   std::string read_thumbnail(storage::DiskStore& store, const StoredListing& listing) const;
   // That of the oldest wanted listing which has one, also among those that a sample leaves out.

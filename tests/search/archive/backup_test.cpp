@@ -1,6 +1,7 @@
 #include "dht/common_wire.h"
 #include "dht/directory/directory.h"
 #include "search/forks/forks.pb.h"
+#include "search/records/new_record.h"
 #include "tests/open_bug.h"
 #include "tests/search/archive/backed_up_network.h"
 
@@ -47,6 +48,23 @@ TEST_P(IntoANewNetwork, ComeTextsThumbnailsWithdrawalsRemovalsAndNotes) {
   EXPECT_FALSE(fresh.publish(kOurs, picture(3), {.name = "c", .unless_removed = true}));
   EXPECT_FALSE(fresh.publish(kOurs, picture(4), {.name = "d", .unless_removed = true}));
   EXPECT_EQ(fresh.world.run(fresh.node(kOurs).publisher().remove_named("a", fresh.soon()))->removed, 1);
+}
+
+TEST(Backups, HaveCodesInFullAsEveryReleaseReadsThem) {
+  BackedUpNetwork network;
+  network.add(1, {.name = "a"});
+  const Body body = NewRecord::of(picture(1)).body;
+  ASSERT_LT(layout::encode_body(body).size(), body.codes.size() * sizeof(vision::Code));
+  std::vector<std::string> bodies;
+  for (const CopiedItem& item : network.back_up()) {
+    for (const dht::Entry& entry : item.entries) {
+      if (entry.name.starts_with(layout::kBodyKind)) {
+        bodies.emplace_back(entry.value);
+      }
+    }
+  }
+  ASSERT_EQ(bodies.size(), 1);
+  EXPECT_TRUE(bodies.front().starts_with(bytes_of_all(std::span(body.codes))));
 }
 
 TEST(Restore, ReplaysNoReplacement) {
