@@ -84,11 +84,12 @@ dht::Batch entries_of(size_t image, const std::vector<vision::Code>& codes, cons
     Posting{{image_key(image), ordinal}, dht::Version{1}, PostingValue{.code = codes[ordinal]}}.add_to(batch,
                                                                                                        word_key(word));
   }
+  const size_t body_bytes = batch.bytes().size() - (codes.size() * dht::entry_bytes(PostingName::kBytes, 0));
   const auto add = [&](dht::Key key, char kind, size_t name_bytes, size_t value_bytes) {
     batch.add({key, std::string(name_bytes, kind), dht::Version{1}, std::string(value_bytes, kind)});
   };
   add(image_key(image), 'a', 25, codes.size() * 4);
-  add(image_key(image), 'b', 25, codes.size() * sizeof(PostingValue));
+  add(image_key(image), 'b', 25, body_bytes);
   add(image_key(image), 's', 25, 12);
   add(image_key(image), 'l', 41, 160);
   add(image_key(image), 'd', 41, 0);

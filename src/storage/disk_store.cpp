@@ -174,11 +174,13 @@ bool DiskStore::needs_room(const dht::Batch& batch) {
   return false;
 }
 
-bool DiskStore::apply_below(uint64_t mark, const dht::Batch& batch) {
+bool DiskStore::apply_below(uint64_t mark, const dht::Batch& given) {
   // The entries would wait in memory, and the peer's own clients can still bring some.
   if (!parts_->saver.accepts_entries() || parts_->runtime.disk.has_stalled()) {
     return false;
   }
+  const std::optional<dht::Batch> unpacked = with_codes_in_full(given);
+  const dht::Batch& batch = unpacked ? *unpacked : given;
   const uint64_t room = parts_->room_below(mark);
   uint64_t taken = 0;
   const uint32_t now = parts_->contents.running_seconds();

@@ -110,7 +110,7 @@ class DiskStore final : public dht::Store {
  private:
   struct Parts;
 
-  bool apply_below(uint64_t mark, const dht::Batch& batch);
+  bool apply_below(uint64_t mark, const dht::Batch& given);
 
   std::unique_ptr<Parts> parts_;
 };

@@ -47,7 +47,7 @@ class PostingName {
   std::array<char, kBytes> bytes_;
 };
 
-// The value of a live posting. A tombstone's value is empty.
+// The value of a live posting. A tombstone's value is empty. A shorter one than this has its code packed.
 struct PostingValue {
   vision::Code code{};
   vision::Keypoint keypoint;
@@ -65,9 +65,13 @@ struct Posting {
 
   // Nothing unless the entry is a well-formed posting or tombstone.
   static std::optional<Posting> parse(const dht::Entry& entry);
+  // Packs the code, if that is shorter.
   void add_to(dht::Batch& batch, dht::Key word) const;
   bool operator==(const Posting&) const = default;
 };
+
+// As a store keeps them, since searches read rows by the thousand. Nothing if no posting has a packed code.
+std::optional<dht::Batch> with_codes_in_full(const dht::Batch& batch);
 
 // A live posting near a query's code.
 struct Hit {

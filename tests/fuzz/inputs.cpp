@@ -4,6 +4,7 @@
 //   build-fuzz/bin/fuzz-inputs -dict=tests/fuzz/inputs.dict -max_len=2048 -len_control=0 -max_total_time=300
 #include <array>
 
+#include "dht/entry_wire.h"
 #include "app/http/access.h"
 #include "app/http/descriptor_formats.h"
 #include "app/http/form.h"
@@ -77,7 +78,11 @@ void parse_features(std::string_view bytes) {
 }
 
 void parse_entries(std::string_view bytes) {
+  if (const std::optional<dht::Batch> batch = dht::batch_from_wire(bytes)) {
+    check(dht::batch_from_wire(to_wire(*batch)).value().bytes() == batch->bytes(), "entries travel unchanged");
+  }
   if (const std::optional<dht::Batch> batch = dht::Batch::parse(std::string(bytes))) {
+    storage::with_codes_in_full(*batch);
     for (const dht::Entry& entry : *batch) {
       storage::Posting::parse(entry);
       search::genuine_statement(entry);

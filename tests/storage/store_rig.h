@@ -27,7 +27,7 @@ inline dht::Batch batch_of(dht::Key key, std::string_view name, uint64_t version
 }
 
 inline void merge_into(Model& model, const dht::Batch& batch) {
-  for (const dht::Entry& entry : batch) {
+  for (const dht::Batch full = with_codes_in_full(batch).value_or(batch); const dht::Entry& entry : full) {
     const auto ending = model.find({entry.key, std::string(kEndingName)});
     if (entry.name.starts_with(kPostingKind) && ending != model.end() && ending->second.first == dht::Version::final) {
       continue;

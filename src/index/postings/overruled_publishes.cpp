@@ -24,10 +24,14 @@ bool is_deleted_in_later_epoch(storage::DiskStore& store, dht::Key word, const s
 
 void refuse_overruled_publishes(dht::Dht& dht, storage::DiskStore& store) {
   dht.add_foreground_write_guard([&dht, &store](const dht::Entry& entry) -> std::optional<std::string> {
-    const std::optional<storage::Posting> posting = storage::Posting::parse(entry);
-    const bool is_overruled = posting && posting->value &&
-                              (predates_rebuild_of_record(dht.directory().routes(), *posting) ||
-                               is_deleted_in_later_epoch(store, entry.key, *posting));
+    const std::optional<storage::PostingId> id = storage::PostingName::parse(entry.name);
+    if (!id || entry.value.empty()) {
+      return std::nullopt;
+    }
+    // Its code is not worth unpacking.
+    const storage::Posting posting{.id = *id, .version = entry.version};
+    const bool is_overruled = predates_rebuild_of_record(dht.directory().routes(), posting) ||
+                              is_deleted_in_later_epoch(store, entry.key, posting);
     return is_overruled ? std::optional(std::string(kOverruled)) : std::nullopt;
   });
 }
