@@ -100,13 +100,15 @@ class StoreRig {
   std::vector<Posting> save_images(dht::Key word, size_t images, uint16_t postings_each) {
     std::vector<Posting> postings;
     dht::Batch batch;
-    for (size_t i = 0; i < images; ++i) {
+    for (size_t i = 0, logged_bytes = 0; i < images; ++i) {
       const dht::Key image{world.random()()};
       for (uint16_t ordinal = 0; ordinal < postings_each; ++ordinal) {
         postings.push_back({{image, ordinal}, dht::Version{1}, PostingValue{random_code(), {ordinal, 2, 3, 4}}});
         postings.back().add_to(batch, word);
       }
-      if (batch.bytes().size() > options.log_file_bytes / 4 || i + 1 == images) {
+      logged_bytes += postings_each * dht::entry_bytes(PostingName::kBytes, sizeof(PostingValue));
+      if (logged_bytes > options.log_file_bytes / 4 || i + 1 == images) {
+        logged_bytes = 0;
         save(std::exchange(batch, {}));
       }
     }

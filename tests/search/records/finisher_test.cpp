@@ -1,5 +1,6 @@
 #include <ranges>
 
+#include "search/records/new_record.h"
 #include "search/records/statement.h"
 #include "tests/open_bug.h"
 #include "tests/search/records/record_network.h"
@@ -528,7 +529,7 @@ TEST_F(Tidying, ASweepQueuesNoRecordThatNeedsNothing) {
 TEST_F(Tidying, DeletesPostingsBodyThumbnailAndText) {
   ASSERT_TRUE(network.publish(kOurs, image, {.title = std::string(1000, 't')}));
   ASSERT_GT(bytes_stored("l"), 4 * 1000);
-  ASSERT_GT(bytes_stored("bsv"), 4 * image.descriptors.size() * sizeof(vision::Code));
+  ASSERT_GT(bytes_stored("bsv"), 4 * layout::encode_body(NewRecord::of(image).body).size());
   ASSERT_TRUE(network.remove(kOurs, id));
   world.run_for(RecordNetwork::kTidyTime);
 
