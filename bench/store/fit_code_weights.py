@@ -39,7 +39,7 @@ def draw(rng: np.random.Generator) -> npt.NDArray[np.uint8]:
             cv2.fillConvexPoly(picture, cv2.boxPoints(box).astype(np.int32), grey)
     light = cv2.resize(rng.normal(0, 12, (12, 12)), (SIDE, SIDE), interpolation=cv2.INTER_CUBIC)
     shaded = cv2.GaussianBlur(picture + light + rng.normal(0, 6, picture.shape), (0, 0), rng.uniform(0.6, 2.5))
-    return cv2.cvtColor(np.clip(shaded, 0, 255).astype(np.uint8), cv2.COLOR_GRAY2BGR)
+    return np.dstack([np.clip(shaded, 0, 255).astype(np.uint8)] * 3)
 
 
 def levels_of(described: bytes) -> npt.NDArray[np.float64]:

@@ -1,7 +1,7 @@
 #include "members/guest_rights.h"
 
-#include "dht/entry_wire.h"
 #include "dht/context.h"
+#include "dht/entry_wire.h"
 #include "dht/routing.pb.h"
 #include "dht/routing_methods.h"
 #include "index/services.h"

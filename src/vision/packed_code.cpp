@@ -46,7 +46,8 @@ struct Model {
 
 consteval Model make_model() {
   // For each step, its bases and then the weights of every earlier level.
-  constexpr int16_t kNumbers[] = {  // NOLINT(*-avoid-c-arrays): too long for std::array's deduction
+  constexpr int16_t kNumbers[] = {
+  // NOLINT(*-avoid-c-arrays): too long for std::array's deduction
 #include "vision/packed_code_weights.inc"
   };
   Model model;
@@ -298,9 +299,9 @@ struct Avx512 {
   using Parts = int32_t __attribute__((ext_vector_type(kPatches)));
 
   MOSAIC_AVX512_BYTES static void weigh(uint32_t quad, const QuadWeights& weights, Parts& parts) {
-    parts = __builtin_bit_cast(Parts, _mm512_dpbusd_epi32(__builtin_bit_cast(__m512i, parts),
-                                                          _mm512_set1_epi32(static_cast<int>(quad)),
-                                                          _mm512_load_si512(&weights)));
+    parts = __builtin_bit_cast(
+        Parts, _mm512_dpbusd_epi32(__builtin_bit_cast(__m512i, parts), _mm512_set1_epi32(static_cast<int>(quad)),
+                                   _mm512_load_si512(&weights)));
   }
   static void add_up(const Parts& parts, Sums& sums) { sums += __builtin_convertvector(parts, Sums); }
 
@@ -326,7 +327,9 @@ struct Avx512 {
 };
 
 MOSAIC_AVX512_BYTES PackedCode pack_avx512(const Code& code) { return pack_with<Avx512>(code); }
-MOSAIC_AVX512_BYTES void read_ranks_avx512(ByteReader& reader, RankedCode& code) { read_ranks_with<Avx512>(reader, code); }
+MOSAIC_AVX512_BYTES void read_ranks_avx512(ByteReader& reader, RankedCode& code) {
+  read_ranks_with<Avx512>(reader, code);
+}
 MOSAIC_AVX512_BYTES void resolve_ranks_avx512(std::span<RankedCode> codes) { resolve_ranks_with<Avx512>(codes); }
 
 #endif

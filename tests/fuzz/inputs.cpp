@@ -4,7 +4,6 @@
 //   build-fuzz/bin/fuzz-inputs -dict=tests/fuzz/inputs.dict -max_len=2048 -len_control=0 -max_total_time=300
 #include <array>
 
-#include "dht/entry_wire.h"
 #include "app/http/access.h"
 #include "app/http/descriptor_formats.h"
 #include "app/http/form.h"
@@ -12,6 +11,7 @@
 #include "app/http/text.h"
 #include "app/peer/invite.h"
 #include "dht/directory/peer_table.h"
+#include "dht/entry_wire.h"
 #include "dht/upgrade/open_level.h"
 #include "index/vocabulary/vocabulary_file.h"
 #include "runtime/simulated/world.h"

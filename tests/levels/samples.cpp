@@ -2,8 +2,8 @@
 // another instead.
 #include <fmt/format.h>
 
-#include "dht/entry_wire.h"
 #include "dht/directory/directory.h"
+#include "dht/entry_wire.h"
 #include "dht/gossip/fact_store.h"
 #include "dht/reads/read_server.h"
 #include "index/postings/filing.h"

@@ -4,8 +4,8 @@
 #include <deque>
 #include <list>
 
-#include "dht/entry_wire.h"
 #include "dht/common_wire.h"
+#include "dht/entry_wire.h"
 #include "dht/replication/piece.h"
 #include "dht/replication/stretch.h"
 #include "dht/replication/supplier.h"

@@ -40,8 +40,8 @@ class Difference {
   // Until when to rest after reading that much of this peer's own copy. The source reads about as much, so this paces
   // both.
   Time pay_for_reading(const Config& config, size_t bytes);
-  // Syncs as the pulls go, and holds them all up while the store is behind. That keeps its logs, its memory and the next
-  // writer's sync small.
+  // Syncs as the pulls go, and holds them all up while the store is behind. That keeps its logs, its memory and the
+  // next writer's sync small.
   bool waits_for_disk();
   Task<> sync();
   // Waits for a source to answer any pull, or for that sync, at most until then.

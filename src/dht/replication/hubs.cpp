@@ -6,8 +6,8 @@
 #include <map>
 #include <utility>
 
-#include "dht/entry_wire.h"
 #include "dht/directory/route_table.h"
+#include "dht/entry_wire.h"
 #include "dht/flow/patience.h"
 
 namespace mosaic::dht {

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <set>
 
-#include "dht/entry_wire.h"
 #include "dht/common_wire.h"
+#include "dht/entry_wire.h"
 
 namespace mosaic::dht {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "dht/entry_wire.h"
 #include "dht/common_wire.h"
+#include "dht/entry_wire.h"
 #include "dht/replication/stretch.h"
 
 namespace mosaic::dht {

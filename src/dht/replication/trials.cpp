@@ -1,7 +1,7 @@
 #include "dht/replication/trials.h"
 
-#include "dht/entry_wire.h"
 #include "dht/common_wire.h"
+#include "dht/entry_wire.h"
 #include "transport/frame.h"
 
 namespace mosaic::dht {

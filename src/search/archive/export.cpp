@@ -50,7 +50,8 @@ class RecordItem {
     for (const char kind : {layout::kSummaryKind, layout::kBodyKind}) {
       const std::string name = layout::part_name(kind, record_.id);
       if (const auto part = has_live_listing_ ? store_.get(record_.id.key, name) : std::nullopt) {
-        entries_.add({record_.id.key, name, part->version, kind == layout::kBodyKind ? in_full(part->value) : part->value});
+        entries_.add(
+            {record_.id.key, name, part->version, kind == layout::kBodyKind ? in_full(part->value) : part->value});
       }
     }
     return std::move(entries_);

@@ -8,7 +8,8 @@ namespace {
 
 Body body_of(size_t descriptors, bool has_keypoints) {
   Body body;
-  for (const auto& descriptor : vision::synthetic::Generator({.descriptors_per_image = descriptors}).image(1).descriptors) {
+  for (const auto& descriptor :
+       vision::synthetic::Generator({.descriptors_per_image = descriptors}).image(1).descriptors) {
     body.codes.push_back(vision::encode(descriptor));
   }
   body.keypoints.resize(has_keypoints ? descriptors : 0, {1, 2, 3, 4});

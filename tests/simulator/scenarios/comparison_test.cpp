@@ -1,7 +1,6 @@
 // A first holder that dies leaves writes at only some holders. They must compare soon, whatever comes in between.
-#include "tests/simulator/scenarios/puppet_stage.h"
-
 #include "dht/entry_wire.h"
+#include "tests/simulator/scenarios/puppet_stage.h"
 
 namespace mosaic::dht {
 namespace {

@@ -1,5 +1,5 @@
-#include "dht/placement/config_draft.h"
 #include "dht/entry_wire.h"
+#include "dht/placement/config_draft.h"
 #include "tests/simulator/scenarios/puppet_stage.h"
 #include "transport/frame.h"
 

@@ -7,9 +7,9 @@
 #include <deque>
 
 #include "dht/common_wire.h"
-#include "dht/entry_wire.h"
 #include "dht/consensus/replica.h"
 #include "dht/context.h"
+#include "dht/entry_wire.h"
 #include "runtime/simulated/world.h"
 #include "search/node.h"
 
