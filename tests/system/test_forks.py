@@ -280,7 +280,7 @@ def test_a_removal_after_recover_and_sync_deletes_all_postings(site):
 def test_stores_at_two_thirds_of_their_limit_keep_room_after_recover(site):
     limit = ("--max-disk", "32MiB")
     survivor, *others = peers = site.found(4, *limit)
-    each(lambda number: survivor.save(clustered(number), name=f"n{number}"), range(416), 4)
+    each(lambda number: survivor.save(clustered(number), name=f"n{number}"), range(428), 4)
     settle(peers)
     kill(others)
     time.sleep(10)
