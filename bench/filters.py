@@ -1,6 +1,6 @@
 """What filters, profiles and alerts cost through each interface, as a collection grows.
 
-PYTHONPATH=scripts:python python3 bench/filters.py [--listings 100 100000] [--copies 300]
+PYTHONPATH=scripts:python python3 bench/filters.py [--listings 100 100000] [--descriptors 300] [--copies 300]
 """
 
 import argparse
@@ -9,6 +9,7 @@ import statistics
 import tempfile
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Any
 from urllib.parse import urlencode
@@ -19,7 +20,7 @@ from picture_wait import start_browser
 from local_network import Peer, another_publisher, running_network
 from mosaic_client import Client
 
-PEERS = 4
+PEERS = 3
 ROUNDS = 15
 FILTERS: list[dict[str, Any]] = [{}, {"mine": "true"}, {"text": "hare"}, {"rights": "cc0"}, {"since": "2020-01-01"}]
 
@@ -43,6 +44,16 @@ def compare(label: str, actions: dict[str, Callable[[], object]]) -> None:
             waits[name].append(1000 * (time.monotonic() - started))
     figures = (f"{name} {statistics.median(taken):.1f} ({max(taken):.0f})" for name, taken in waits.items())
     print(f"{label}, median (most) ms: {', '.join(figures)}", flush=True)
+
+
+def fill(peer: Peer, numbers: range, descriptors: int) -> None:
+    def publish(number: int) -> None:
+        image = np.random.default_rng(number).exponential(25, (descriptors, 128)).clip(0, 255).astype(np.uint8)
+        client.publish(image, name=f"prints/{number}.tif", title=f"Print {number}", rights="CC BY 4.0")
+
+    client = Client(peer.url, peer.token)
+    with ThreadPoolExecutor(32) as pool:
+        list(pool.map(publish, numbers))
 
 
 def publish_picture(peer: Peer, stranger: Peer, copies: int) -> str:
@@ -103,13 +114,14 @@ def time_alerts(peer: Peer, runs: int) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--listings", type=int, nargs="+", default=[100, 100_000])
+    parser.add_argument("--descriptors", type=int, default=300, help="of each; at 300, a listing takes 170 kB")
     parser.add_argument("--copies", type=int, default=300)
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch, running_network(PEERS) as network:
         os.environ.update(XDG_CACHE_HOME=scratch, XDG_STATE_HOME=scratch)
         peer = network.peers[0]
         for loaded, listings in zip([0, *options.listings], options.listings, strict=False):
-            network.load("preload", "--images", listings, "--from", loaded, "--concurrency", 256)
+            fill(peer, range(loaded, listings), options.descriptors)
             network.settle(600)
             print(f"\n{listings} listings, on {len(os.sched_getaffinity(0))} cores", flush=True)
             for copies in (1, options.copies):

@@ -1,6 +1,6 @@
 # Who holds a copy, and since when
 
-Some or all of the code behind this entry was [left out](left-out-after-0.5.0.md).
+A first version was [left out](left-out-after-0.5.0.md), since it changed a released level. [What differs from it](#the-second-version) is at the end.
 
 **Problem.** A publisher was 64 digits, and a listing had no date. The date had to be one that a publisher cannot set back, and a search could not wait for either.
 The options below were weighed by argument, unless a figure is given.
@@ -45,6 +45,22 @@ The commands and the page show the results first, and then fetch the profiles. A
 | --- | --- |
 | Remember the keys that a peer or a command has shown | It fails after a restart, or on another machine. Knowing only one of two keys with the same digits, it would block the wrong publisher. |
 | An entry for each publisher, filed by those digits | Old data has none, and a spammer could leave its own out, with the same result. |
-| **Go through the names of all listings** | Chosen. It keeps no state and sees every rival. Holders have the names in memory, and read one value for each publisher. |
+| Go through the names of all listings | Chosen at first. It keeps no state and sees every rival. Holders have the names in memory, and read one value for each publisher. |
 
 That does not scale. It gives up after 4,096 answers, of at most one range and about 4,096 names each, and asks for the whole key.
+A network of 60,000 peers has 120,000 ranges. So the second version **prints keys whole**, and has no such search: a line grows by 48 characters, and every printed key works everywhere.
+
+## The second version
+
+| question | first version | now, and why |
+| --- | --- | --- |
+| a listing without a `date` | has its stamp | has the stamp of `published`. So a listing of 0.6.0 is dated by its last publish, and not by a later edit of its title |
+| two publishes of one listing in a merge | the later one's date | the earlier, unless a removal lay between. A museum that published again after a lost record, and restored afterwards, had lost its date for good |
+| a date in a catalogue | believed, if a holder restored and the entry had its record | never believed. A guest writes its own catalogue and the date is not signed, so any holder's restore would have set it back. `Dates.AreNotSetBackThroughACatalogue` plays that |
+| a date that nobody vouches for | becomes the present | becomes its publisher's earliest that is vouched for, or else the present. Otherwise a catalogue that is ahead of a backup would renew the date |
+| a change of a profile | replaces all of it | keeps what it leaves out, as for listings |
+
+Nothing in a merge says that a removal lay between two publishes. But a listing that follows one carries its stamp as the `withdrawal_stamp`, so that stands in.
+A publish with `thumbnail=true` or `false` looks the same, and keeps its own later date.
+
+We looked again for a way to put names into a search's answer for nothing. The publishers are known only when the last round's records arrive, so there is none without a cache.

@@ -47,7 +47,10 @@ wire::ListingFilter ListingFilter::encode() const {
 }
 
 ListingFilter ListingFilter::parse(const wire::ListingFilter& encoded) {
-  ListingFilter filter{.words = encoded.words(), .rights = encoded.rights(), .since = Stamp{encoded.since()}};
+  // A shorter text passes more, and the asker has the last word.
+  ListingFilter filter{.words = encoded.words().substr(0, kMaxTextBytes),
+                       .rights = encoded.rights().substr(0, kMaxTextBytes),
+                       .since = Stamp{encoded.since()}};
   for (const std::string& publisher : encoded.publishers()) {
     filter.publishers.insert(ByteReader(publisher).read<PublisherId>());
   }
