@@ -3,7 +3,7 @@
 //
 // MOSAIC_DISTANCE is "FIRST_PORT REGIONS NEAR FAR", with round trips in microseconds. Peer i has the port
 // FIRST_PORT + 2i, and lies in region i mod REGIONS. Inside a region each pair has its own round trip, of 1 to 1.5
-// NEAR.
+// NEAR. A round trip for each pair of regions may follow, row by row, and then takes the place of NEAR and FAR.
 #include <netinet/in.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
@@ -12,12 +12,14 @@
 #include <chrono>
 #include <condition_variable>
 #include <cstdlib>
+#include <iterator>
 #include <map>
 #include <mutex>
 #include <span>
 #include <sstream>
 #include <string>
 #include <thread>
+#include <vector>
 
 namespace {
 
@@ -26,14 +28,18 @@ using Clock = std::chrono::steady_clock;
 class Geography {
  public:
   explicit Geography(const char* text) {
-    std::istringstream(text != nullptr ? text : "") >> first_port_ >> regions_ >> near_us_ >> far_us_;
+    std::istringstream numbers(text != nullptr ? text : "");
+    numbers >> first_port_ >> regions_ >> near_us_ >> far_us_;
+    table_us_.assign(std::istream_iterator<int64_t>(numbers), {});
   }
 
   std::chrono::microseconds one_way(const sockaddr_in& from, const sockaddr_in& to) const {
     const int64_t low = std::min(peer_at(from), peer_at(to));
     const int64_t high = std::max(peer_at(from), peer_at(to));
     const int64_t near_us = near_us_ + (near_us_ * (((low * 7919) + (high * 104729)) % 500) / 1000);
-    const int64_t round_trip_us = low % regions_ == high % regions_ ? near_us : far_us_;
+    const int64_t usual_us = low % regions_ == high % regions_ ? near_us : far_us_;
+    const int64_t round_trip_us =
+        table_us_.empty() ? usual_us : table_us_.at(((low % regions_) * regions_) + (high % regions_));
     return std::chrono::microseconds(low == high ? 0 : round_trip_us / 2);
   }
 
@@ -44,6 +50,7 @@ class Geography {
   int64_t regions_ = 1;
   int64_t near_us_ = 0;
   int64_t far_us_ = 0;
+  std::vector<int64_t> table_us_;
 };
 
 class Packet {

@@ -32,6 +32,15 @@ LEAST_PEERS_FOR_A_SEED = 96
 REST_S = 10
 # For the peers to learn their round trips.
 WARM_UP_S = 8
+# Assumed, not measured: the continent of each peer in turn, and round trips in ms, with 14 for the lines at both ends.
+CONTINENTS = "ENEANESENAENOENEANSE"
+ROUND_TRIPS = {
+    "E": (34, 114, 234, 214, 294),
+    "N": (114, 49, 174, 144, 184),
+    "A": (234, 174, 64, 314, 144),
+    "S": (214, 144, 314, 44, 314),
+    "O": (294, 184, 144, 314, 34),
+}
 COUNTERS = {
     "datagrams": "mosaic_datagrams_sent_total",
     "bytes": "mosaic_bytes_sent_total",
@@ -41,15 +50,26 @@ COUNTERS = {
 }
 
 
+def geography(options: argparse.Namespace) -> str:
+    """See distance.cpp."""
+    if not options.continents:
+        return f"{options.regions} {1000 * options.near_ms} {1000 * options.far_ms}"
+    table = (ROUND_TRIPS[one][list(ROUND_TRIPS).index(other)] for one in CONTINENTS for other in CONTINENTS)
+    return f"{len(CONTINENTS)} 0 0 " + " ".join(str(1000 * ms) for ms in table)
+
+
 @contextmanager
 def distant_network(program: Path, options: argparse.Namespace) -> Iterator[Network]:
     generator, port = local_network.PROGRAM, first_port()
     distance = {}
     if options.near_ms or options.far_ms:
         distance["LD_PRELOAD"] = str(DISTANCE_LIBRARY.resolve(strict=True))
-        distance["MOSAIC_DISTANCE"] = f"{port} {options.regions} {1000 * options.near_ms} {1000 * options.far_ms}"
+        distance["MOSAIC_DISTANCE"] = f"{port} {geography(options)}"
     labels = ["--base-port", port, "--machines", options.machines or options.peers]
-    labels += [] if options.unlabelled else ["--regions", options.regions]
+    if options.towns:
+        labels += ["--regions", options.machines or options.peers]
+    elif not (options.unlabelled or options.continents):
+        labels += ["--regions", options.regions]
     peer_options = ["--impair-loss", options.loss] * bool(options.loss) + ["--no-adapt"] * (not options.adapt)
     with (
         patch.object(local_network, "PROGRAM", program),
@@ -125,6 +145,8 @@ def main() -> None:
     parser.add_argument("--machines", type=int, default=0, help="a multiple of the regions; by default one a peer")
     parser.add_argument("--regions", type=int, default=3)
     parser.add_argument("--unlabelled", action="store_true", help="the peers are not told their regions")
+    parser.add_argument("--towns", action="store_true", help="each machine has a label of its own")
+    parser.add_argument("--continents", action="store_true", help="five of uneven size, without labels")
     parser.add_argument("--far-ms", type=int, default=150, help="the round trip between regions")
     parser.add_argument("--near-ms", type=int, default=20, help="the shortest inside one; others are up to half longer")
     parser.add_argument("--loss", type=float, default=0, help="percent of the datagrams")

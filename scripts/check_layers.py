@@ -24,6 +24,7 @@ FOLDERS = {
         "liveness",
         "consensus",
         "replication",
+        "regions",
         "placement",
         "recovery",
     ],

@@ -1,4 +1,4 @@
-# Ranges do not find the machines that they need beyond their 48 nearest peers (open)
+# Ranges do not find the machines that they need beyond their 48 nearest peers
 
 **Found by** the testers of large networks and of replication, both models, on real peers.
 
@@ -10,7 +10,6 @@
 
 **Cause.** `Loads::peers_near` stops at the 48 nearest peers once they are on seven machines. It counts laptops and full peers, and the directory does not say which peers stay up.
 
-**Begun, and not kept.** A range that is exposed asked the next 48 peers after each vain search. It was never run against the whole suite.
+**Fix.** A range [walks on along the ring](../right-machines.md) for the peers that its 48 lack.
 
-**Tests.** These are expected to fail: `KnownStops.NightFallsOnFourServersAndSixtyLaptops`, `TheLargeMachineIsLostBesideFourServersAndFiftyLaptops` and `AMachineWithRoomJoinsALargeOneAndManyFullPeers`.
-The network served in each once we left the trigger out: with 12 laptops, with none, and with 20 peers on the large machine.
+**Tests.** These failed before: `RightMachines.NightFallsOnFourServersAndSixtyLaptops`, `TheLargeMachineIsLostBesideFourServersAndFiftyLaptops` and `AMachineWithRoomJoinsALargeOneAndManyFullPeers`.

@@ -18,6 +18,7 @@ wire::Peer to_wire(const PeerInfo& peer) {
   out.set_address(peer.address.packed());
   out.set_machine(peer.machine);
   out.set_region(peer.region);
+  out.set_area(peer.area);
   out.set_is_established(peer.is_established);
   out.set_is_part_time(peer.is_part_time);
   return out;
@@ -33,6 +34,7 @@ PeerInfo from_wire(const wire::Peer& peer) {
           Address::unpack(peer.address()),
           peer.machine(),
           peer.region(),
+          peer.area(),
           peer.is_established(),
           peer.is_part_time()};
 }

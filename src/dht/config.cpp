@@ -206,6 +206,22 @@ void Config::record_holders() {
   }
 }
 
+wire::DiskSet to_wire(const std::vector<PeerInfo>& peers) {
+  wire::DiskSet out;
+  for (const PeerInfo& peer : peers) {
+    *out.add_peers() = to_wire(peer);
+  }
+  return out;
+}
+
+std::vector<PeerInfo> peers_of(const wire::DiskSet& peers) {
+  std::vector<PeerInfo> out;
+  for (const wire::Peer& peer : peers.peers()) {
+    out.push_back(from_wire(peer));
+  }
+  return out;
+}
+
 wire::Config to_wire(const Config& config) {
   wire::Config out;
   *out.mutable_range() = to_wire(config.range);
@@ -221,10 +237,7 @@ wire::Config to_wire(const Config& config) {
     added.set_suspensions(member.suspensions);
   }
   for (const DiskSet& set : config.history) {
-    wire::DiskSet& added = *out.add_history();
-    for (const PeerInfo& peer : set) {
-      *added.add_peers() = to_wire(peer);
-    }
+    *out.add_history() = to_wire(set);
   }
   out.set_history_since(config.history_since);
   out.set_extra_holders(config.extra_holders);
@@ -268,10 +281,7 @@ Config from_wire(const wire::Config& config) {
                            member.votes(), member.retiring(), member.suspended(), member.suspensions()});
   }
   for (const wire::DiskSet& set : config.history()) {
-    DiskSet& added = out.history.emplace_back();
-    for (const wire::Peer& peer : set.peers()) {
-      added.push_back(from_wire(peer));
-    }
+    out.history.push_back(peers_of(set));
   }
   for (int i = 0; i + 1 < config.never_together_size(); i += 2) {
     out.never_together.emplace_back(PeerId{config.never_together(i)}, PeerId{config.never_together(i + 1)});

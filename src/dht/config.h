@@ -157,6 +157,8 @@ struct Config {
 
 wire::Config to_wire(const Config& config);
 Config from_wire(const wire::Config& config);
+wire::DiskSet to_wire(const std::vector<PeerInfo>& peers);
+std::vector<PeerInfo> peers_of(const wire::DiskSet& peers);
 // A list of configurations travels in pages. False if this one is full.
 bool add_to_page(const Config& config, wire::Configs& page);
 wire::RangeEpoch range_epoch(const Config& config);

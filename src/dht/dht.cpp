@@ -17,6 +17,8 @@
 #include "dht/recovery/forced_recovery.h"
 #include "dht/recovery/leftovers.h"
 #include "dht/recovery/rescue.h"
+#include "dht/regions/area_finder.h"
+#include "dht/regions/first_areas.h"
 #include "dht/replication/filler.h"
 #include "dht/replication/hubs.h"
 #include "dht/replication/replicator.h"
@@ -58,11 +60,13 @@ PeerInfo identify(Runtime& runtime, transport::Rpc& rpc, Store& store, const Opt
     identity.new_at = Replicas::are_any_in(store) ? "" : address;
     identity.save(store);
   }
+  const auto region = static_cast<uint32_t>(hash64(options.region));
   return {identity.id,
           rpc.self().incarnation,
           rpc.self().address,
           static_cast<uint32_t>(hash64(options.machine)),
-          static_cast<uint32_t>(hash64(options.region)),
+          region,
+          AreaFinder::last_found(store, region),
           identity.is_established(),
           options.is_part_time()};
 }
@@ -190,6 +194,7 @@ struct Dht::Parts {
       gossip.excuse_lateness(context.neighbours.excuse());
       self_check.tick();
       makeup_finder.tick();
+      area_finder.tick();
       recovery.tick();
       leftovers.tick();
       leases.beat();
@@ -275,6 +280,8 @@ struct Dht::Parts {
   Surveyor surveyor;
   SelfCheck self_check;
   MakeupFinder makeup_finder;
+  AreaFinder area_finder{context};
+  Pivot pivot{context};
   RollCall roll_call;
   ForcedRecovery recovery;
   Leftovers leftovers;

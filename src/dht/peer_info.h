@@ -18,9 +18,12 @@ struct PeerInfo {
   PeerId id{};
   Incarnation incarnation{};
   Address address;
-  // Hashes of the labels. Peers of one machine fail together, and peers of one region are near each other.
+  // Hashes of the labels. Peers of one machine fail together, and so may those of one region.
   uint32_t machine = 0;
   uint32_t region = 0;
+  // Peers of one area are near each other. It is the region, unless the peer has learned better. That can happen during
+  // a run, so a configuration's is out of date, and runs are compared without it. See AreaFinder.
+  uint32_t area = 0;
   // Its folder is not new at this address, so it cannot be the member that was there before, on a wiped disk. Only a
   // peer's own word tells this. The directory does not.
   bool is_established = false;

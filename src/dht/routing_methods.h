@@ -13,5 +13,8 @@ inline constexpr transport::Method kHearMethod{21, transport::Priority::search};
 inline constexpr transport::Method kTellMethod{22, transport::Priority::search};
 inline constexpr transport::Method kAskTellerMethod{31, transport::Priority::search};
 inline constexpr transport::Method kRecheckMethod{30, transport::Priority::search};
+inline constexpr transport::Method kWhereMethod{37, transport::Priority::background};
+inline constexpr transport::Method kWhoIsFarMethod{38, transport::Priority::background};
+inline constexpr transport::Method kJoinNearestMethod{39, transport::Priority::background};
 
 }  // namespace mosaic::dht

@@ -54,10 +54,10 @@ void print_datagram() {
 void print_facts() {
   using namespace dht;
   const PeerRow peer{
-      .info = {.id = PeerId{1}, .incarnation = Incarnation{2}, .address = {3, 4}, .machine = 5, .region = 6},
-      .stamp = 7,
+      .info = {.id = PeerId{1}, .incarnation = Incarnation{2}, .address = {3, 4}, .machine = 5, .region = 6, .area = 9},
       .condition = {.slow = true, .leaving = true, .mending = true},
-      .level = 8};
+      .level = 8,
+      .stamp = 7};
   std::string facts;
   pack_fact(facts, TopicId::peers, peer.fact());
   print("peer-fact", facts);

@@ -161,16 +161,17 @@ void Cluster::start(Peer& peer, size_t founding_peers) {
 void Cluster::start(Peer& peer, size_t founding_peers, std::vector<Address> invite) {
   check(!peer.up() && !peer.gone, "only a member that is down starts");
   peer.host.spare_cores().set_habits(options_.spare_cores);
-  search::NodeOptions options{.secret = kSecret,
-                              .address = peer.host.address(),
-                              .publisher_seed = {static_cast<uint8_t>(peer.number % kPublishers)},
-                              .dht = {.machine = fmt::format("m{}", machine_of(peer.number)),
-                                      .region = std::string(machine_of(peer.number) % options_.regions, 'r'),
-                                      .founding_peers = founding_peers,
-                                      .hubs_from_peers = options_.hubs_from_peers,
-                                      .release = peer.release},
-                              .store = options_.store,
-                              .index = options_.index};
+  search::NodeOptions options{
+      .secret = kSecret,
+      .address = peer.host.address(),
+      .publisher_seed = {static_cast<uint8_t>(peer.number % kPublishers)},
+      .dht = {.machine = fmt::format("m{}", machine_of(peer.number)),
+              .region = std::string(options_.regions > 1 ? 1 + (machine_of(peer.number) % options_.regions) : 0, 'r'),
+              .founding_peers = founding_peers,
+              .hubs_from_peers = options_.hubs_from_peers,
+              .release = peer.release},
+      .store = options_.store,
+      .index = options_.index};
   options.dht.contacts = std::move(invite);
   note(fmt::format("{} starts", peer.name()));
   peer.host.clock().set_cost_of_reading(1us);
@@ -268,20 +269,22 @@ std::optional<std::string> Cluster::why_unsettled() {
   if (std::optional<std::string> reason = why_ranges_unsettled()) {
     return reason;
   }
-  return why_unspread({2, 1});
+  return why_unspread({.machines = 2});
 }
 
 std::optional<std::string> Cluster::why_unspread(dht::Spread wanted) {
   std::vector<dht::PeerInfo> peers;
   std::ranges::transform(running(), std::back_inserter(peers), [](Peer* peer) { return peer->node->dht().self(); });
-  const dht::Spread network(peers);
-  if (network.machines < dht::kMachinesToSpareOne) {
+  const dht::Landscape network(peers);
+  if (network.machines() < dht::kMachinesToSpareOne) {
     return std::nullopt;
   }
-  wanted = {std::min(wanted.machines, network.machines), std::min(wanted.regions, network.regions)};
+  wanted = {.machines = std::min(wanted.machines, network.machines()),
+            .regions = std::min(wanted.regions, network.widest().regions)};
   for (Peer* peer : running()) {
     for (const dht::RangeStatus& range : peer->node->dht().status().ranges) {
-      if (const dht::Spread spread(range.serving); range.role == "serving" && spread.falls_short_of(wanted)) {
+      if (const dht::Spread spread = network.spread_of(range.serving);
+          range.role == "serving" && spread.falls_short_of(wanted)) {
         return fmt::format("{} is served on {} machines in {} regions", range.range.text(), spread.machines,
                            spread.regions);
       }

@@ -146,7 +146,7 @@ void Episodes::leave_beside_deaths() {
 
 void Episodes::recover_beside_deaths() {
   const Load load(simulation_, wide_);
-  const size_t deaths = cluster_.is_uneven() && !cluster_.why_unspread({2, 1}) && random_.chance(0.5)
+  const size_t deaths = cluster_.is_uneven() && !cluster_.why_unspread({.machines = 2}) && random_.chance(0.5)
                             ? lose_largest_machine()
                         : random_.chance(0.5) ? lose_some_in_a_power_cut()
                                               : lose_holders_but_one_that_is_behind();

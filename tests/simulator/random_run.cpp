@@ -59,7 +59,7 @@ void require_spreading(Simulation& simulation, size_t peers, size_t scale) {
     simulation.run_for(5s);
   }
   simulation.run_for(kTimeToSpread);
-  if (const auto reason = cluster.why_unspread({dht::kHolders, dht::kHolders})) {
+  if (const auto reason = cluster.why_unspread({.machines = dht::kHolders, .regions = dht::kHolders})) {
     simulation.checker.report("machines", *reason);
   }
   simulation.require_full_recovery();

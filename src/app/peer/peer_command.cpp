@@ -207,7 +207,9 @@ void add_place_options(CLI::App& command, PeerSettings& settings) {
       .add_option("--machine", settings.node.dht.machine,
                   "Peers with one label fail together (default: one for each running kernel)")
       ->type_name("NAME");
-  command.add_option("--region", settings.node.dht.region, "Peers with one label are near each other")
+  command
+      .add_option("--region", settings.node.dht.region,
+                  "Peers with one label may fail together (distance is learned without it)")
       ->type_name("NAME");
   command
       .add_option("--capacity", settings.node.dht.capacity,

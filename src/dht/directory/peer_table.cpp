@@ -46,15 +46,15 @@ uint8_t flags_of(const PeerRow& row) {
 // In the order of a fact, before its flags.
 auto fields_of(auto& row) {
   auto& peer = row.info;
-  return std::tie(peer.id, peer.incarnation, peer.address.host, peer.address.port, peer.machine, peer.region,
+  return std::tie(peer.id, peer.incarnation, peer.address.host, peer.address.port, peer.machine, peer.region, peer.area,
                   row.stamp);
 }
 
 std::string_view tail_of(const PeerRow& row) { return row.tail ? row.tail->bytes : std::string_view(); }
 
 auto rank(const PeerRow& row) {
-  return std::tuple(row.stamp, row.info.incarnation, row.info.address, row.info.machine, row.info.region, row.gone(),
-                    flags_of(row), row.level, tail_of(row));
+  return std::tuple(row.stamp, row.info.incarnation, row.info.address, row.info.machine, row.info.region, row.info.area,
+                    row.gone(), flags_of(row), row.level, tail_of(row));
 }
 
 Key place_of(const PeerRow& row) { return Key{static_cast<uint64_t>(row.info.id)}; }
@@ -105,7 +105,7 @@ PeerTable::PeerTable(Runtime& runtime, Gossip& gossip, const PeerInfo& self, Lev
       started_(runtime.clock.now()) {
   gossip.add_topic(TopicId::peers, *this);
   if (!client_only) {
-    store({.info = self, .stamp = 1, .level = level, .tail = own_tail(self.is_part_time ? kPartTime : char{0})});
+    store({.info = self, .level = level, .stamp = 1, .tail = own_tail(self.is_part_time ? kPartTime : char{0})});
   }
   on_change_ = std::move(on_change);
 }
@@ -204,7 +204,9 @@ void PeerTable::count_in(const PeerRow& row) {
   ++alive_;
   alive_by_address_.add(peer.address.packed(), peer.id);
   alive_by_machine_.add(peer.machine, peer.id);
-  ++alive_in_region_[peer.region];
+  regions_.add(peer.region);
+  areas_.add(peer.area);
+  is_landscape_current_ = false;
   const Mates::value_type rank{peer.address, peer.id};
   Machine& machine = machines_[peer.machine];
   if (!row.is_part_time() && machine.steady++ == 0) {
@@ -223,9 +225,9 @@ void PeerTable::count_out(const PeerRow& row) {
   --alive_;
   alive_by_address_.remove(peer.address.packed(), peer.id);
   alive_by_machine_.remove(peer.machine, peer.id);
-  if (--alive_in_region_.at(peer.region) == 0) {
-    alive_in_region_.erase(peer.region);
-  }
+  regions_.remove(peer.region);
+  areas_.remove(peer.area);
+  is_landscape_current_ = false;
   const Mates::value_type rank{peer.address, peer.id};
   Machine& machine = machines_.at(peer.machine);
   if (!row.is_part_time() && --machine.steady == 0) {
@@ -237,6 +239,27 @@ void PeerTable::count_out(const PeerRow& row) {
     machine.first.reset();
   }
   mates_.erase(rank);
+}
+
+const Landscape& PeerTable::landscape() const {
+  if (!is_landscape_current_) {
+    const bool may_grow = !has_mass_outage();
+    landscape_.update(machine_count(), regions_, areas_, may_grow);
+    is_landscape_current_ = may_grow;
+  }
+  return landscape_;
+}
+
+PeerInfo PeerTable::located(PeerInfo peer) const {
+  if (const PeerRow* row = find(peer.id); row != nullptr && row->stamp != 0) {
+    peer.area = row->info.area;
+  }
+  return peer;
+}
+
+Spread PeerTable::spread_of(std::vector<PeerInfo> holders) const {
+  std::ranges::transform(holders, holders.begin(), std::bind_front(&PeerTable::located, this));
+  return landscape().spread_of(holders);
 }
 
 const PeerRow* PeerTable::first_on(uint32_t machine) {
@@ -260,7 +283,7 @@ void PeerTable::recall(Key place, const Visitor& visit) const {
   if (const PeerRow* row = find(PeerId{static_cast<uint64_t>(place)})) {
     // A tombstone counts only with those who have heard of the peer.
     if (row->gone()) {
-      visit(PeerRow{row->info, row->stamp}.fact());
+      visit(PeerRow{.info = row->info, .stamp = row->stamp}.fact());
     }
     visit(row->fact());
   }
@@ -286,10 +309,10 @@ void PeerTable::report_gone(const PeerInfo& peer) {
   if (const PeerRow* row = find(peer.id); row != nullptr && !row->gone() && row->info.incarnation == peer.incarnation) {
     const bool is_self = peer.id == self_.id;
     store({row->info,
-           row->stamp,
-           age_seconds() + 1,
            {.leaving = is_self, .unreachable = is_self && row->condition.unreachable},
            row->level,
+           row->stamp,
+           age_seconds() + 1,
            row->tail});
   }
 }
@@ -297,9 +320,9 @@ void PeerTable::report_gone(const PeerInfo& peer) {
 void PeerTable::report_staying() {
   if (const PeerRow* row = find(self_.id); !client_only_ && row->gone()) {
     store({.info = self_,
-           .stamp = row->stamp + 1,
            .condition = {.unreachable = row->condition.unreachable},
            .level = level_,
+           .stamp = row->stamp + 1,
            .tail = row->tail});
   }
 }
@@ -330,6 +353,15 @@ void PeerTable::declare_part_time(bool is_part_time) { declare_in_tail(kPartTime
 void PeerTable::declare_refilling(bool is_refilling) { declare_in_tail(kRefilling, is_refilling); }
 
 void PeerTable::declare_taking_writes_though_full(bool does) { declare_in_tail(kTakesWritesThoughFull, does); }
+
+void PeerTable::declare_area(uint32_t area) {
+  if (std::exchange(self_.area, area) != area && !client_only_) {
+    PeerRow own = *find(self_.id);
+    own.info.area = area;
+    ++own.stamp;
+    store(own);
+  }
+}
 
 void PeerTable::declare_in_tail(char flag, bool is_set) {
   if (client_only_) {
@@ -381,18 +413,22 @@ void PeerTable::forget_gone_before(int64_t cutoff) {
   }
 }
 
+void PeerTable::walk(Key key, const std::function<bool(const PeerRow&)>& goes_on) const {
+  size_t left = alive_;
+  const auto visit = [&](const PeerRow& row) { return left > 0 && (!row.alive() || (goes_on(row) && --left > 0)); };
+  if (rows_.ascend({static_cast<uint64_t>(key), 0}, visit)) {
+    rows_.ascend({}, visit);
+  }
+}
+
 std::vector<PeerInfo> PeerTable::near(Key key, size_t count) const {
-  count = std::min(count, alive_);
   std::vector<PeerInfo> peers;
-  const auto take = [&](const PeerRow& row) {
-    if (row.alive() && peers.size() < count) {
+  walk(key, [&](const PeerRow& row) {
+    if (peers.size() < count) {
       peers.push_back(row.info);
     }
     return peers.size() < count;
-  };
-  if (rows_.ascend({static_cast<uint64_t>(key), 0}, take)) {
-    rows_.ascend({}, take);
-  }
+  });
   return peers;
 }
 
@@ -415,15 +451,12 @@ std::vector<PeerInfo> PeerTable::sample(size_t count) const {
 
 std::vector<PeerInfo> PeerTable::sample_steady_machines(size_t count) const {
   std::vector<PeerInfo> peers;
-  const auto take = [&](const PeerRow& row) {
-    if (row.alive() && !row.is_part_time() && std::ranges::count(peers, row.info.machine, &PeerInfo::machine) == 0) {
+  walk(Key{runtime_.random()}, [&](const PeerRow& row) {
+    if (!row.is_part_time() && std::ranges::count(peers, row.info.machine, &PeerInfo::machine) == 0) {
       peers.push_back(row.info);
     }
     return peers.size() < std::min(count, steady_machines_);
-  };
-  if (rows_.ascend({runtime_.random(), 0}, take)) {
-    rows_.ascend({}, take);
-  }
+  });
   return peers;
 }
 

@@ -12,6 +12,7 @@
 #include <string_view>
 #include <vector>
 
+#include "dht/directory/landscape.h"
 #include "dht/directory/peer_index.h"
 #include "dht/directory/recent_losses.h"
 #include "dht/directory/ring_table.h"
@@ -52,16 +53,16 @@ struct FactTail : boost::intrusive_ref_counter<FactTail, boost::thread_unsafe_co
 };
 
 struct PeerRow {
-  // The next field uses its padding.
+  // The next two fields use its padding.
   [[no_unique_address]] PeerInfo info;
+  Condition condition{};
+  // The highest that the run speaks.
+  Level level = 0;
   // Orders the claims about one peer. Only the peer itself raises it, to contradict one that is out of date, so it
   // rests on neither a disk nor a calendar. Zero marks hearsay.
   uint32_t stamp = 0;
   // Zero unless the peer is gone. Otherwise one more than the table's age, in seconds, when it heard.
   uint32_t gone_at = 0;
-  Condition condition{};
-  // The highest that the run speaks.
-  Level level = 0;
   // Null if there is none.
   boost::intrusive_ptr<const FactTail> tail{};
 
@@ -115,6 +116,7 @@ class PeerTable : public Topic {
   void declare_part_time(bool is_part_time);
   void declare_refilling(bool is_refilling);
   void declare_taking_writes_though_full(bool does);
+  void declare_area(uint32_t area);
   void forget_long_gone();
   // For a client whose news nobody believes. Of two runs of a peer, it then takes the one that it hears of last.
   void stop_disputing() { disputes_ = false; }
@@ -126,6 +128,11 @@ class PeerTable : public Topic {
   const PeerRow* find(PeerId id) const { return rows_.find({static_cast<uint64_t>(id), 0}); }
   const RingTable<PeerRow>& rows() const { return rows_; }
 
+  // With the area that it has last announced.
+  PeerInfo located(PeerInfo peer) const;
+  // By those areas.
+  Spread spread_of(std::vector<PeerInfo> holders) const;
+
   // Zero if it is not gone.
   Duration gone_for(const PeerRow& row) const { return row.gone() ? 1s * (age_seconds() + 1 - row.gone_at) : 0s; }
 
@@ -136,6 +143,8 @@ class PeerTable : public Topic {
   size_t count() const { return alive_; }
   // Those whose highest level is this or a later one.
   size_t count_from(Level level) const;
+  // Visits them as they follow the key on the ring, once round or until `goes_on` returns false.
+  void walk(Key key, const std::function<bool(const PeerRow&)>& goes_on) const;
   std::vector<PeerInfo> near(Key key, size_t count) const;
   std::vector<PeerInfo> sample(size_t count) const;
   const std::set<PeerId>& owing_records() const { return owing_records_; }
@@ -143,10 +152,9 @@ class PeerTable : public Topic {
   // Those with a peer that is not part-time, and one such peer for each of up to `count` of them.
   size_t steady_machine_count() const { return steady_machines_; }
   std::vector<PeerInfo> sample_steady_machines(size_t count) const;
-  size_t region_count() const { return alive_in_region_.size(); }
-  size_t count_in_region(uint32_t region) const {
-    return alive_in_region_.contains(region) ? alive_in_region_.at(region) : 0;
-  }
+  const Headcount& regions() const { return regions_; }
+  const Headcount& areas() const { return areas_; }
+  const Landscape& landscape() const;
   // The peers of this machine.
   const Mates& mates() const { return mates_; }
   // The peer of that machine with the lowest address, or null.
@@ -185,7 +193,7 @@ class PeerTable : public Topic {
 
   Runtime& runtime_;
   Gossip& gossip_;
-  const PeerInfo self_;
+  PeerInfo self_;
   const Level level_;
   const bool client_only_;
   const Time started_;
@@ -201,7 +209,10 @@ class PeerTable : public Topic {
   RecentLosses losses_{runtime_.clock};
   boost::unordered_flat_map<uint32_t, Machine> machines_;
   size_t steady_machines_ = 0;
-  boost::unordered_flat_map<uint32_t, uint32_t> alive_in_region_;
+  Headcount regions_;
+  Headcount areas_;
+  mutable Landscape landscape_;
+  mutable bool is_landscape_current_ = false;
   Mates mates_;
   std::set<PeerId> owing_records_;
   OtherRun other_run_;

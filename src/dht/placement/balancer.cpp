@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "dht/common_wire.h"
+#include "dht/placement/neighbourhood.h"
 #include "dht/placement/shape.h"
 
 namespace mosaic::dht {
@@ -72,7 +73,7 @@ double tie(const wire::Offer& one, PeerId id, const wire::Load& other, const std
 }
 
 // Each peer with the three that are tied to it most closely.
-std::vector<Team> teams_among(const std::map<PeerId, wire::Offer>& offers) {
+std::vector<Team> teams_among(const std::map<PeerId, wire::Offer>& offers, const Landscape& network) {
   std::vector<Team> teams;
   for (const auto& [id, offer] : offers) {
     std::multimap<double, PeerInfo, std::greater<>> by_tie;
@@ -80,7 +81,7 @@ std::vector<Team> teams_among(const std::map<PeerId, wire::Offer>& offers) {
       by_tie.emplace(other_id == id ? 2 : tie(offer, other_id, other.load()), from_wire(other.peer()));
     }
     const auto closest = by_tie | std::views::values;
-    teams.push_back(varied({closest.begin(), closest.end()}, kHolders));
+    teams.push_back(network.varied({closest.begin(), closest.end()}, kHolders));
   }
   return teams;
 }
@@ -214,7 +215,7 @@ Task<bool> Balancer::reshape_or_move() {
   double best = 0;
   Config config;
   std::vector<PeerInfo> successors;
-  const std::vector<Team> whole_teams = teams_among(offers);
+  const std::vector<Team> whole_teams = teams_among(offers, context_.directory.peers().landscape());
   for (const Replica* replica : led()) {
     std::vector<Team> teams = whole_teams;
     for (const wire::Offer& offer : offers | std::views::values) {
@@ -251,10 +252,19 @@ Task<bool> Balancer::reshape_or_move() {
 
 double Balancer::worth(const Replica& replica, const std::vector<PeerInfo>& team, const Offers& offers) const {
   const std::vector<PeerInfo> holders = replica.config().peers(Role::serving);
-  if (replica.config().extra_holders > 0 || team.size() != holders.size() ||
-      varied(team, kHolders).size() < team.size() ||
+  const auto is_there_twice = [&](const PeerInfo& peer) {
+    return std::ranges::count(team, peer.id, &PeerInfo::id) > 1;
+  };
+  const auto spread_of = [&](std::vector<PeerInfo> peers) {
+    for (PeerInfo& peer : peers) {
+      peer.area = offers.contains(peer.id) ? offers.at(peer.id).peer().area() : peer.area;
+    }
+    return context_.directory.peers().landscape().spread_of(peers);
+  };
+  if (replica.config().extra_holders > 0 || team.size() != holders.size() || team.size() > kHolders ||
+      std::ranges::any_of(team, is_there_twice) ||
       !std::ranges::all_of(holders, [&](const PeerInfo& holder) { return offers.contains(holder.id); }) ||
-      Spread(team).falls_short_of(Spread(holders))) {
+      spread_of(team).falls_short_of(spread_of(holders))) {
     return 0;
   }
   const Share range = loads_.share(replica);

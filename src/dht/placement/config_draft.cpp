@@ -24,10 +24,9 @@ const Candidate* lowest(std::span<const Candidate> candidates, Rank rank) {
   return best;
 }
 
-bool outlast_any(uint32_t PeerInfo::* label, const std::vector<PeerInfo>& voters) {
-  return std::ranges::all_of(voters, [&](const PeerInfo& one) {
-    return 2 * std::ranges::count(voters, one.*label, label) < std::ssize(voters);
-  });
+std::vector<PeerInfo> with(std::vector<PeerInfo> peers, const PeerInfo& further) {
+  peers.push_back(further);
+  return peers;
 }
 
 }  // namespace
@@ -43,9 +42,9 @@ std::vector<PeerInfo> ConfigDraft::peers_if(Test test) const {
   return peers;
 }
 
-ConfigDraft::ConfigDraft(const Config& current, Spread network, size_t peers)
+ConfigDraft::ConfigDraft(const Config& current, Landscape network, size_t peers)
     : current_(current),
-      network_(network),
+      network_(std::move(network)),
       peers_(peers),
       epoch_(current.epoch + 1),
       extra_holders_(current.extra_holders) {
@@ -54,15 +53,19 @@ ConfigDraft::ConfigDraft(const Config& current, Spread network, size_t peers)
   }
 }
 
-Config ConfigDraft::found(Range range, std::span<const Candidate> candidates) {
-  std::vector<PeerInfo> peers;
-  std::ranges::transform(candidates, std::back_inserter(peers), &Candidate::peer);
-  ConfigDraft draft(Config{.range = range, .epoch = kFirstEpoch - 1}, Spread(peers));
+Config ConfigDraft::found(Range range, std::span<const Candidate> candidates, const Landscape& network) {
+  ConfigDraft draft(Config{.range = range, .epoch = kFirstEpoch - 1}, network);
   draft.recruit(candidates);
   for (size_t member = 0; member < draft.slots_.size(); ++member) {
     draft.promote(member);
   }
   return *draft.finish();
+}
+
+void ConfigDraft::locate(const PeerTable& peers) {
+  for (Slot& slot : slots_) {
+    slot.peer = peers.located(slot.peer);
+  }
 }
 
 void ConfigDraft::readmit(size_t member, const PeerInfo& run) {
@@ -110,12 +113,10 @@ void ConfigDraft::take_back_for_newcomer(size_t member) {
   };
   Slot& newest = *std::ranges::max_element(slots_, {}, recruited_in);
   const auto spread_instead_of = [&](const Slot& slot) {
-    std::vector<PeerInfo> swapped = staying(&slot);
-    swapped.push_back(slots_[member].peer);
-    return Spread(swapped);
+    return network_.spread_of(with(staying(&slot), slots_[member].peer));
   };
   const bool is_best_to_go =
-      spread_instead_of(newest) >= Spread(staying()) && std::ranges::all_of(slots_, [&](const Slot& slot) {
+      spread_instead_of(newest) >= network_.spread_of(staying()) && std::ranges::all_of(slots_, [&](const Slot& slot) {
         return !slot.stays_as_holder() || spread_instead_of(newest) >= spread_instead_of(slot);
       });
   if (slots_[member].suspended && staying_holders() == wanted_holders() &&
@@ -128,7 +129,7 @@ void ConfigDraft::take_back_for_newcomer(size_t member) {
 void ConfigDraft::take_back_if_needed(size_t member) {
   const PeerInfo& peer = slots_[member].peer;
   if (staying_holders() < kMinCopies || (is_confined() && holders_on(peer.machine) == 0) ||
-      (is_in_one_region() && holders_in(peer.region) == 0)) {
+      (is_in_one_region() && !are_in_one_region(with(staying(), peer)))) {
     take_back(member);
   }
 }
@@ -140,8 +141,9 @@ void ConfigDraft::make_up_three_with(size_t member) {
 }
 
 void ConfigDraft::hear_of_floor(size_t member, const wire::SurveyReply& reply) {
-  // A peer may find that out as it runs.
-  slots_[member].peer.is_part_time = from_wire(reply.peer()).is_part_time;
+  // A peer may find these out as it runs.
+  slots_[member].peer.is_part_time = reply.peer().is_part_time();
+  slots_[member].peer.area = reply.peer().area();
   floor_.hear(reply);
 }
 
@@ -178,8 +180,8 @@ void ConfigDraft::set_extra_holders(size_t count) {
 
 void ConfigDraft::retire_surplus() {
   const auto dispensability = [this](const Slot& slot) {
-    return std::tuple(slot.stays_as_holder(), Spread(staying(&slot)), holders_on(slot.peer.machine),
-                      holders_in(slot.peer.region), &slot - slots_.data());
+    return std::tuple(slot.stays_as_holder(), network_.spread_of(staying(&slot)), holders_on(slot.peer.machine),
+                      holders_in(slot.peer.area), &slot - slots_.data());
   };
   while (has_surplus()) {
     std::ranges::max_element(slots_, {}, dispensability)->retiring = true;
@@ -203,18 +205,14 @@ size_t ConfigDraft::present_on(uint32_t machine, PeerId besides) const {
   });
 }
 
-size_t ConfigDraft::present_in(uint32_t region) const {
-  return std::ranges::count_if(slots_, [&](const Slot& slot) { return slot.stays() && slot.peer.region == region; });
-}
-
 size_t ConfigDraft::holders_on(uint32_t machine) const {
   return std::ranges::count_if(
       slots_, [&](const Slot& slot) { return slot.stays_as_holder() && slot.peer.machine == machine; });
 }
 
-size_t ConfigDraft::holders_in(uint32_t region) const {
+size_t ConfigDraft::holders_in(uint32_t area) const {
   return std::ranges::count_if(slots_,
-                               [&](const Slot& slot) { return slot.stays_as_holder() && slot.peer.region == region; });
+                               [&](const Slot& slot) { return slot.stays_as_holder() && slot.peer.area == area; });
 }
 
 size_t ConfigDraft::present_count() const {
@@ -230,11 +228,14 @@ std::vector<PeerInfo> ConfigDraft::staying(const Slot* besides) const {
 }
 
 bool ConfigDraft::are_confined(const std::vector<PeerInfo>& holders) const {
-  return (current_.needs_two_machines() || network_.machines >= kMachinesToSpareOne) && Spread(holders).machines == 1;
+  return (current_.needs_two_machines() || network_.guards_against(Hazard::machine)) &&
+         network_.spread_of(holders).machines == 1;
 }
 
-bool ConfigDraft::is_in_one_region() const {
-  return network_.regions >= kRegionsToSpareOne && Spread(staying()).regions == 1;
+bool ConfigDraft::are_in_one_region(const std::vector<PeerInfo>& holders) const {
+  return !holders.empty() && std::ranges::any_of(kRegionalHazards, [&](Hazard hazard) {
+    return network_.guards_against(hazard) && stopped_with(hazard, holders.front(), holders) == holders.size();
+  });
 }
 
 bool ConfigDraft::is_last_elsewhere(size_t member) const {
@@ -275,8 +276,36 @@ bool ConfigDraft::has_crowded_machine() const {
          });
 }
 
+ConfigDraft::Cover ConfigDraft::cover(const PeerInfo* recruit) const {
+  std::vector<Slot> slots;
+  std::ranges::copy_if(slots_, std::back_inserter(slots), &Slot::stays);
+  if (recruit != nullptr) {
+    slots.push_back({{.peer = *recruit}});
+  }
+  const std::vector<bool> votes = slots.size() > kVoters ? deal_votes(slots, kVoters) : std::vector(slots.size(), true);
+  Cover counted{};
+  std::vector<PeerInfo> voters;
+  for (size_t member = 0; member < slots.size(); ++member) {
+    if (votes[member]) {
+      for (const Hazard hazard : kHazards) {
+        counted.at(static_cast<size_t>(hazard)) +=
+            network_.would_tip(hazard, slots[member].peer, voters, kMostVotesTogether) ? 0 : 1;
+      }
+      voters.push_back(slots[member].peer);
+    }
+  }
+  return counted;
+}
+
 bool ConfigDraft::leans_on_a_region() const {
-  return network_.regions >= kRegionsToSpareOne && !can_spare_any_region(peers_if(&Slot::stays));
+  return std::ranges::any_of(kRegionalHazards, [this](Hazard hazard) {
+    return network_.guards_against(hazard) && cover().at(static_cast<size_t>(hazard)) < kVoters;
+  });
+}
+
+bool ConfigDraft::is_exposed() const {
+  const size_t voters = std::min<size_t>(std::ranges::count_if(slots_, &Slot::stays), kVoters);
+  return std::ranges::min(cover()) < voters || (voters < kVoters && leans_on_a_region());
 }
 
 bool ConfigDraft::lacks_steady_witnesses() const {
@@ -291,15 +320,18 @@ bool ConfigDraft::lacks_steady_witnesses() const {
 
 bool ConfigDraft::lacks_members() const {
   return lacks_holders() || lacks_steady_witnesses() || present_count() < std::min(kVoters, peers_) ||
-         has_crowded_machine() || leans_on_a_region() || is_confined() || is_in_one_region() ||
-         (staying_holders() >= wanted_holders() && Spread(staying()).falls_short_of(network_));
+         has_crowded_machine() || is_exposed() || is_confined() || is_in_one_region() ||
+         (staying_holders() >= wanted_holders() && network_.spread_of(staying()).falls_short_of(network_.widest()));
 }
 
 const Candidate* ConfigDraft::best_holder(std::span<const Candidate> candidates) const {
-  using Rank = std::tuple<bool, bool, bool, size_t, bool, size_t, double, size_t>;
-  const bool must_be_elsewhere = staying_holders() + 1 >= kMinCopies && is_in_one_region();
-  const size_t steady = Spread(staying()).steady;
-  const bool must_stay_up = steady < kSteadyHolders && staying_holders() + kSteadyHolders >= wanted_holders() + steady;
+  using Rank = std::tuple<bool, bool, bool, size_t, bool, bool, bool, size_t, double, size_t>;
+  const std::vector<PeerInfo> holders = staying();
+  const bool must_be_elsewhere = holders.size() + 1 >= kMinCopies && is_in_one_region();
+  const Spread spread = network_.spread_of(holders);
+  const bool must_stay_up =
+      spread.steady < kSteadyHolders && holders.size() + kSteadyHolders >= wanted_holders() + spread.steady;
+  const bool lacks_region = spread.regions < network_.widest().regions;
   return lowest(candidates, [&, confined = is_confined()](const Candidate& candidate) -> std::optional<Rank> {
     const PeerInfo& peer = candidate.peer;
     const Slot* slot = slot_of(peer.id);
@@ -308,22 +340,33 @@ const Candidate* ConfigDraft::best_holder(std::span<const Candidate> candidates)
       return std::nullopt;
     }
     const size_t on_machine = holders_on(peer.machine);
-    const size_t in_region = holders_in(peer.region);
-    return Rank(confined && on_machine > 0, must_be_elsewhere && in_region > 0, candidate.slow, on_machine,
-                must_stay_up && peer.is_part_time, in_region, candidate.load, present_on(peer.machine, peer.id));
+    const size_t in_area = holders_in(peer.area);
+    const bool adds_region = lacks_region && stopped_with(Hazard::region, peer, holders) == 0;
+    const bool adds_area = in_area == 0 && network_.is_large_area(peer.area);
+    return Rank(confined && on_machine > 0, must_be_elsewhere && are_in_one_region(with(holders, peer)), candidate.slow,
+                on_machine, must_stay_up && peer.is_part_time, !adds_region, !adds_area,
+                network_.fullness(peer.area, in_area, wanted_holders()), candidate.load,
+                present_on(peer.machine, peer.id));
   });
 }
 
 const Candidate* ConfigDraft::best_witness(std::span<const Candidate> candidates) const {
-  using Rank = std::tuple<bool, bool, size_t, size_t>;
-  return lowest(candidates, [this, leans = leans_on_a_region()](const Candidate& candidate) -> std::optional<Rank> {
+  using Rank = std::tuple<Cover, bool, size_t, size_t, size_t>;
+  const std::vector<PeerInfo> members = peers_if([](const Slot& /*any*/) { return true; });
+  const bool may_be_exposed = members.size() < kVoters || is_exposed();
+  return lowest(candidates, [&](const Candidate& candidate) -> std::optional<Rank> {
     const PeerInfo& peer = candidate.peer;
     if (slot_of(peer.id) != nullptr || takes_over_address(peer)) {
       return std::nullopt;
     }
-    const size_t in_region = std::ranges::count(slots_, peer.region, [](const Slot& slot) { return slot.peer.region; });
-    return Rank(leans && present_in(peer.region) >= kMostVotesInARegion, peer.is_part_time,
-                present_on(peer.machine, peer.id), in_region);
+    Cover uncovered = may_be_exposed ? cover(&peer) : Cover{};
+    std::ranges::transform(uncovered, uncovered.begin(), [](size_t votes) { return kVoters - votes; });
+    // Peers of small areas would otherwise vote in every range that they are near on the ring.
+    const size_t in_area =
+        network_.is_large_area(peer.area) ? stopped_with(Hazard::area, peer, members) : kMostVotesTogether - 1;
+    return Rank(uncovered, peer.is_part_time, present_on(peer.machine, peer.id),
+                network_.widest().regions > 1 ? stopped_with(Hazard::region, peer, members) : 0,
+                network_.large_areas() > 1 ? in_area : 0);
   });
 }
 
@@ -353,7 +396,7 @@ bool ConfigDraft::is_widened_by(const PeerInfo& peer) const {
   ConfigDraft moved = *this;
   moved.add_holder(peer);
   moved.retire_surplus();
-  return Spread(moved.staying()) > Spread(staying());
+  return network_.spread_of(moved.staying()) > network_.spread_of(staying());
 }
 
 void ConfigDraft::spread_out(std::span<const Candidate> candidates) {
@@ -381,9 +424,9 @@ void ConfigDraft::recruit(std::span<const Candidate> candidates) {
     const bool spreads_votes = present_count() == kVoters && std::ranges::any_of(slots_, [&](const Slot& slot) {
                                  return !slot.holds() && present_on(slot.peer.machine, slot.peer.id) > crowding;
                                });
-    const bool evens_regions = leans_on_a_region() && present_in(chosen->peer.region) < kMostVotesInARegion;
+    const bool evens_votes = is_exposed() && cover(&chosen->peer) > cover();
     const bool steadies_votes = !chosen->peer.is_part_time && lacks_steady_witnesses();
-    if (present_count() >= kVoters && !spreads_votes && !steadies_votes && !evens_regions) {
+    if (present_count() >= kVoters && !spreads_votes && !steadies_votes && !evens_votes) {
       break;
     }
     replica(chosen->peer);
@@ -413,14 +456,16 @@ std::vector<bool> ConfigDraft::choose_voters(bool has_floor) const {
     std::transform(slots_.begin(), slots_.end(), votes.begin(), std::mem_fn(&Slot::answers));
     return votes;
   }
-  votes = deal_votes(kVoters);
-  // Among fewer peers there may be none to recruit, and then fewer voters outlive more deaths.
-  if (network_.regions >= kRegionsToSpareOne && peers_ >= 2 * kVoters) {
-    keep_regions_even(votes);
+  votes = deal_votes(slots_, kVoters);
+  for (const Hazard hazard : kRegionalHazards) {
+    // Among fewer peers there may be none to recruit, and then fewer voters outlive more deaths.
+    if (network_.guards_against(hazard) && peers_ >= 2 * kVoters) {
+      keep_even(hazard, votes);
+    }
   }
   // One machine fails far more often than three at once. Without a floor, its operator means it to go on alone.
-  if (has_floor && !outlast_any(&PeerInfo::machine, voters_of(votes))) {
-    std::vector<bool> fewer = deal_votes(kLeastVoters);
+  if (has_floor && !outlast(Hazard::machine, voters_of(votes))) {
+    std::vector<bool> fewer = deal_votes(slots_, kLeastVoters);
     const std::vector<PeerInfo> reliable = peers_if(
         [&](const Slot& slot) { return fewer[&slot - slots_.data()] && !slot.absence && !slot.peer.is_part_time; });
     if (reliable.size() == kLeastVoters && distinct(reliable, &PeerInfo::machine) >= kHolders) {
@@ -435,16 +480,14 @@ std::vector<PeerInfo> ConfigDraft::voters_of(const std::vector<bool>& votes) con
   return peers_if([&](const Slot& slot) { return votes[&slot - slots_.data()]; });
 }
 
-void ConfigDraft::keep_regions_even(std::vector<bool>& votes) const {
+void ConfigDraft::keep_even(Hazard hazard, std::vector<bool>& votes) const {
   std::vector<bool> evened = votes;
-  for (size_t member = 0; member < slots_.size() && !outlast_any(&PeerInfo::region, voters_of(evened)); ++member) {
+  for (size_t member = 0; member < slots_.size() && !outlast(hazard, voters_of(evened)); ++member) {
     const std::vector<PeerInfo> voters = voters_of(evened);
-    const auto votes_beside = [&](const Slot& slot) -> size_t {
-      return std::ranges::count(voters, slot.peer.region, &PeerInfo::region);
-    };
+    const auto votes_beside = [&](const Slot& slot) { return stopped_with(hazard, slot.peer, voters); };
     const Slot& absent = slots_[member];
     if (evened[member] || !absent.votes || !absent.absence || absent.absence > Absence::lasting ||
-        votes_beside(absent) >= kMostVotesInARegion) {
+        votes_beside(absent) >= kMostVotesTogether) {
       continue;
     }
     evened[member] = true;
@@ -456,40 +499,35 @@ void ConfigDraft::keep_regions_even(std::vector<bool>& votes) const {
       evened[std::ranges::max_element(slots_, {}, dispensability) - slots_.begin()] = false;
     }
   }
-  if (outlast_any(&PeerInfo::region, voters_of(evened))) {
+  if (outlast(hazard, voters_of(evened))) {
     votes = std::move(evened);
   }
 }
 
-std::vector<bool> ConfigDraft::deal_votes(size_t count) const {
-  std::vector<bool> votes(slots_.size());
+std::vector<bool> ConfigDraft::deal_votes(std::span<const Slot> slots, size_t count) const {
+  std::vector<bool> votes(slots.size());
   std::vector<PeerInfo> voters;
   size_t voting_holders = 0;
-  for (size_t chosen = 0; chosen < std::min(count, slots_.size()); ++chosen) {
+  for (size_t chosen = 0; chosen < std::min(count, slots.size()); ++chosen) {
     // The first holders vote because their heartbeats then make up each other's majority.
-    const auto rank = [&](size_t member) {
-      const Slot& slot = slots_[member];
-      const auto votes_like_its = [&](auto label) -> size_t {
-        return std::ranges::count(voters, slot.peer.*label, label);
-      };
-      const bool fails_at_night = slot.peer.is_part_time && votes_like_its(&PeerInfo::is_part_time) >= kVoters / 2;
-      const bool makes_majority = count < kVoters ? votes_like_its(&PeerInfo::machine) >= count / 2
-                                                  : network_.regions >= kRegionsToSpareOne &&
-                                                        votes_like_its(&PeerInfo::region) >= kMostVotesInARegion;
+    const auto rank = [&](const Slot& slot) {
+      std::array<bool, kHazards.size()> makes_majority{};
+      std::ranges::transform(kHazards, makes_majority.begin(), [&](Hazard hazard) {
+        return network_.would_tip(hazard, slot.peer, voters,
+                                  hazard == Hazard::machine ? count / 2 : kMostVotesTogether);
+      });
       const bool core = slot.stays_as_holder() && voting_holders < kHolders;
-      return std::tuple(bool{votes[member]}, slot.absence, fails_at_night, makes_majority, !core, slot.holds(),
-                        slot.peer.is_part_time, slot.suspended && !slot.votes, votes_like_its(&PeerInfo::machine));
+      return std::tuple(bool{votes[&slot - slots.data()]}, slot.absence, makes_majority, !core, slot.holds(),
+                        slot.peer.is_part_time, slot.suspended && !slot.votes,
+                        stopped_with(Hazard::machine, slot.peer, voters));
     };
-    size_t best = 0;
-    for (size_t member = 1; member < slots_.size(); ++member) {
-      best = rank(member) < rank(best) ? member : best;
-    }
-    if (slots_[best].absence && chosen >= least_voters(*slots_[best].absence)) {
+    const Slot& best = *std::ranges::min_element(slots, {}, rank);
+    if (best.absence && chosen >= least_voters(*best.absence)) {
       break;
     }
-    votes[best] = true;
-    voters.push_back(slots_[best].peer);
-    voting_holders += slots_[best].stays_as_holder() ? 1 : 0;
+    votes[&best - slots.data()] = true;
+    voters.push_back(best.peer);
+    voting_holders += best.stays_as_holder() ? 1 : 0;
   }
   return votes;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <span>
 #include <vector>
@@ -36,10 +37,12 @@ class ConfigDraft {
   };
 
   // `network` is that of all the live peers. See Situation::peers.
-  explicit ConfigDraft(const Config& current, Spread network = {}, size_t peers = kVoters);
+  explicit ConfigDraft(const Config& current, Landscape network = {}, size_t peers = kVoters);
   // The first configuration of a range, in which every holder serves because there is nothing to fill.
-  static Config found(Range range, std::span<const Candidate> candidates);
+  static Config found(Range range, std::span<const Candidate> candidates, const Landscape& network);
 
+  // Brings the members' areas up to date.
+  void locate(const PeerTable& peers);
   // The member has restarted, or `run` has taken over its address. A holder must fill again.
   void readmit(size_t member, const PeerInfo& run);
   // A holder has lost data.
@@ -80,7 +83,8 @@ class ConfigDraft {
 
   // Whether `recruit` could improve the draft.
   bool lacks_members() const;
-  // Whether one region of three or more would have the majority, whichever of the members that stay were to vote.
+  // Whether one region or area of three or more would have the majority, whichever of the members that stay were to
+  // vote.
   bool leans_on_a_region() const;
   bool has_surplus() const { return staying_holders() > wanted_holders(); }
   // Adds holders and witnesses, on different machines and in different regions as far as the candidates allow. One
@@ -95,8 +99,8 @@ class ConfigDraft {
   size_t holder_count() const;
   // Whether the holders that stay are all on one machine, in a network that must be able to lose it.
   bool is_confined() const { return are_confined(staying()); }
-  // The same for regions, of which a network must have three.
-  bool is_in_one_region() const;
+  // The same for regions and areas.
+  bool is_in_one_region() const { return are_in_one_region(staying()); }
   // Whether the holders would be confined without this one, and are not with it. No filling one makes up for a serving
   // one.
   bool is_last_elsewhere(size_t member) const;
@@ -122,23 +126,30 @@ class ConfigDraft {
     bool stays() const { return !absence && !retiring; }
   };
 
+  // For each hazard, how many of some voters count, if only three do of those that it stops together.
+  using Cover = std::array<size_t, kHazards.size()>;
+
   // The peers of the slots that pass the test.
   template <typename Test>
   std::vector<PeerInfo> peers_if(Test test) const;
   std::vector<PeerInfo> staying(const Slot* besides = nullptr) const;
   bool are_confined(const std::vector<PeerInfo>& holders) const;
+  bool are_in_one_region(const std::vector<PeerInfo>& holders) const;
   bool lacks_holders() const;
   const Slot* slot_of(PeerId id) const;
   // Whether the peer is at another member's address. A seat of its own would leave nobody to answer for that one.
   bool takes_over_address(const PeerInfo& peer) const;
   size_t present_on(uint32_t machine, PeerId besides) const;
-  size_t present_in(uint32_t region) const;
   size_t holders_on(uint32_t machine) const;
-  size_t holders_in(uint32_t region) const;
+  size_t holders_in(uint32_t area) const;
   size_t present_count() const;
   bool has_crowded_machine() const;
   // Whether a part-time witness would have a vote, or part-time holders the majority.
   bool lacks_steady_witnesses() const;
+  // Of the voters that would be chosen from the members that stay, and the `recruit`.
+  Cover cover(const PeerInfo* recruit = nullptr) const;
+  // Whether some hazard would stop most of those voters.
+  bool is_exposed() const;
   const Candidate* best_holder(std::span<const Candidate> candidates) const;
   const Candidate* best_witness(std::span<const Candidate> candidates) const;
   // The peer's slot, made as a witness's if it has none.
@@ -155,18 +166,18 @@ class ConfigDraft {
   bool is_of_three() const { return current_.voter_count() == kMinCopies && !current_.unanimous; }
   // Five instead of seven, if only so three machines can decide without the fourth.
   std::vector<bool> choose_voters(bool has_floor) const;
-  // Neither the part-time peers nor a region get the majority while another member could vote instead.
-  std::vector<bool> deal_votes(size_t count) const;
+  // No hazard gets the majority while another member could vote instead.
+  std::vector<bool> deal_votes(std::span<const Slot> slots, size_t count) const;
   std::vector<PeerInfo> voters_of(const std::vector<bool>& votes) const;
-  // Silent members keep their votes for now, if the range would otherwise come to depend on one region.
-  void keep_regions_even(std::vector<bool>& votes) const;
+  // Silent members keep their votes for now, if the range would otherwise come to depend on one region or area.
+  void keep_even(Hazard hazard, std::vector<bool>& votes) const;
   // Gives votes to members that answer, even to leaving ones, until those could decide the epoch after the next.
   void keep_quorum(std::vector<bool>& votes) const;
   bool must_be_unanimous(const std::vector<bool>& votes) const;
   void put_successors_first(std::vector<Member>& members) const;
 
   Config current_;
-  Spread network_;
+  Landscape network_;
   size_t peers_;
   Epoch epoch_;
   std::vector<Slot> slots_;

@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
+#include <ranges>
 #include <span>
 
 #include "dht/placement/config_draft.h"
+#include "dht/placement/neighbourhood.h"
 #include "dht/placement/shape.h"
 
 namespace mosaic::dht {
@@ -17,8 +19,9 @@ constexpr size_t kTeamsForEachLeftOut = kLeastPeersForTeams / kHolders;
 // four. A small network that does not divide by four has each peer in several teams, to keep the load even.
 // REQUIRES: the roster is in ring order.
 std::vector<Config> form_teams(const std::vector<PeerInfo>& roster) {
-  const size_t machines = std::min(kVoters, distinct(roster, &PeerInfo::machine));
-  const size_t regions = std::min(kHolders, distinct(roster, &PeerInfo::region));
+  const Landscape landscape(roster);
+  Needs of_all(landscape);
+  std::ranges::for_each(roster, [&](const PeerInfo& peer) { of_all.take(peer); });
   const size_t count =
       roster.size() < kNeighbourhood ? roster.size() / std::gcd(roster.size(), kHolders) : roster.size() / kHolders;
   std::map<PeerId, double> joined;
@@ -32,17 +35,25 @@ std::vector<Config> form_teams(const std::vector<PeerInfo>& roster) {
     std::erase_if(window, [&](const PeerInfo& peer) {
       return joined[peer.id] > 0 || peer.id >= roster[start].id || peer.id < oldest;
     });
-    for (size_t at = start; window.size() < std::min(kWidestNeighbourhood, roster.size()); ++at) {
-      window.push_back(roster[at % roster.size()]);
-      if (window.size() >= kNeighbourhood && distinct(window, &PeerInfo::machine) >= machines &&
-          distinct(window, &PeerInfo::region) >= regions) {
-        break;
+    Needs needs = of_all.attainable();
+    std::ranges::for_each(window, [&](const PeerInfo& peer) { needs.take(peer); });
+    for (size_t step = 0; step < roster.size() && (window.size() < kNeighbourhood || !needs.are_met()); ++step) {
+      const PeerInfo& peer = roster[(start + step) % roster.size()];
+      const bool is_passed_over = start + step >= roster.size() && includes(window, peer.id);
+      if (!is_passed_over && (needs.take(peer) || window.size() < kNeighbourhood)) {
+        window.push_back(peer);
       }
     }
+    // A holder that may be anywhere comes from the area with the most peers left, or the last teams would lack some.
+    Headcount left;
+    for (const PeerInfo& peer : window | std::views::filter([&](const PeerInfo& one) { return joined[one.id] == 0; })) {
+      left.add(peer.area);
+    }
     std::vector<Candidate> candidates;
-    std::ranges::transform(window, std::back_inserter(candidates),
-                           [&](const PeerInfo& peer) { return Candidate{peer, joined[peer.id]}; });
-    teams.push_back(ConfigDraft::found({}, candidates));
+    std::ranges::transform(window, std::back_inserter(candidates), [&](const PeerInfo& peer) {
+      return Candidate{peer, joined[peer.id] + (1.0 / static_cast<double>(2 + left.of(peer.area)))};
+    });
+    teams.push_back(ConfigDraft::found({}, candidates, landscape));
     bool overlaps = false;
     for (const PeerInfo& holder : teams.back().peers(Role::serving)) {
       overlaps |= joined[holder.id]++ > 0;

@@ -10,6 +10,7 @@
 #include "dht/common_wire.h"
 #include "dht/gather.h"
 #include "dht/placement/deal.h"
+#include "dht/regions/first_areas.h"
 #include "runtime/hash.h"
 
 namespace mosaic::dht {
@@ -130,11 +131,7 @@ Task<> call_absent_contacts(Context& context, const std::vector<PeerInfo>& roste
 
 // The file is a checksum and then the peers.
 Task<bool> save_roster(Disk& disk, const std::vector<PeerInfo>& roster) {
-  wire::DiskSet peers;
-  for (const PeerInfo& peer : roster) {
-    *peers.add_peers() = to_wire(peer);
-  }
-  const std::string bytes = peers.SerializeAsString();
+  const std::string bytes = to_wire(roster).SerializeAsString();
   co_return co_await disk.replace(std::string(kRosterFile), std::string(bytes_of(hash64(bytes))) + bytes);
 }
 
@@ -144,9 +141,7 @@ std::vector<PeerInfo> load_roster(Disk& disk) {
   const auto checksum = reader.read<uint64_t>();
   std::vector<PeerInfo> roster;
   if (wire::DiskSet peers; hash64(reader.rest()) == checksum && peers.ParseFromString(std::string(reader.rest()))) {
-    for (const wire::Peer& peer : peers.peers()) {
-      roster.push_back(from_wire(peer));
-    }
+    roster = peers_of(peers);
   }
   return roster;
 }
@@ -162,6 +157,7 @@ Task<> found_with(Context& context, Replicas& replicas, OpenLevel& level, std::v
     const size_t listed = context.directory.peer_count();
     too_few_at = listed + stragglers_among(wanted) < wanted ? context.now() : too_few_at;
     if (may_found() && (listed >= wanted || context.now() >= too_few_at + kWaitForStragglers)) {
+      co_await assign_first_areas(context);
       roster = co_await call_roster(context, wanted);
     }
     if (!roster.empty()) {

@@ -9,12 +9,13 @@ namespace mosaic::dht {
 namespace {
 
 // Leaves the team as it is if every exchange would cost it a machine, a region or a peer that stays up.
-void relieve_a_stand_in(std::vector<PeerInfo>& team, const PeerInfo& returned, const Config& config) {
-  const Spread before(team);
+void relieve_a_stand_in(std::vector<PeerInfo>& team, const PeerInfo& returned, const Config& config,
+                        const PeerTable& peers) {
+  const Spread before = peers.spread_of(team);
   for (PeerInfo& holder : team) {
     if (!includes(config.former_holders, holder.id)) {
       const PeerInfo stand_in = std::exchange(holder, returned);
-      if (!Spread(team).falls_short_of(before)) {
+      if (!peers.spread_of(team).falls_short_of(before)) {
         return;
       }
       holder = stand_in;
@@ -57,7 +58,7 @@ Task<> Homecoming::take_back(std::vector<PeerInfo> returned) {
       if (const PeerInfo peer = from_wire(offer.peer());
           includes(absentees_of(replica), peer.id) &&
           offer.room_bytes() > context_.store.bytes_in(replica.config().range)) {
-        relieve_a_stand_in(team, peer, replica.config());
+        relieve_a_stand_in(team, peer, replica.config(), context_.directory.peers());
       }
     }
     if (team != holders) {

@@ -7,6 +7,7 @@
 #include "dht/common_wire.h"
 #include "dht/gather.h"
 #include "dht/placement/harmless_reads.h"
+#include "dht/placement/neighbourhood.h"
 #include "dht/placement/shape.h"
 
 namespace mosaic::dht {
@@ -299,24 +300,13 @@ Task<> Loads::resample() {
 }
 
 std::vector<PeerInfo> Loads::peers_near(const Config& config) const {
-  const PeerTable& all = context_.directory.peers();
-  for (size_t count = kNeighbourhood;; count *= 4) {
-    std::vector<PeerInfo> near = context_.directory.peers_near(config.range.first, count);
-    const bool is_widest = count >= kWidestNeighbourhood;
-    // No machine is too far along the ring, since a range on one machine takes no writes.
-    const bool has_machines =
-        distinct(near, &PeerInfo::machine) >= (is_widest ? std::min(kVoters, all.machine_count()) : kVoters);
-    const bool has_regions = is_widest || (Spread(near).regions >= std::min(kHolders, all.region_count()) &&
-                                           (all.region_count() < kRegionsToSpareOne || can_spare_any_region(near)));
-    if (near.size() < count || (has_machines && has_regions)) {
-      std::ranges::shuffle(near, context_.runtime.random);
-      return near;
-    }
-  }
+  std::vector<PeerInfo> near = neighbourhood_of(config.range.first, context_.directory.peers());
+  std::ranges::shuffle(near, context_.runtime.random);
+  return near;
 }
 
 Task<std::vector<wire::Offer>> Loads::ask_near(const Config& config) {
-  std::vector<PeerInfo> asked = varied(peers_near(config), kNeighbourhood);
+  std::vector<PeerInfo> asked = most_needed(peers_near(config), kNeighbourhood, context_.directory.peers());
   std::ranges::copy_if(mates(), std::back_inserter(asked),
                        [&](const PeerInfo& mate) { return std::ranges::count(asked, mate.id, &PeerInfo::id) == 0; });
   return ask(std::move(asked));
@@ -334,7 +324,7 @@ Task<std::vector<wire::Offer>> Loads::ask_for_repair(Config config, std::vector<
   const auto choose = [&] {
     std::vector<PeerInfo> near = peers_near(config);
     std::erase_if(near, [&](const PeerInfo& peer) { return std::ranges::count(silent, peer.id) > 0; });
-    return varied(near, kAskedForRepair);
+    return most_needed(near, kAskedForRepair, context_.directory.peers());
   };
   co_return co_await join(grace ? full_round_ : hasty_round_, choose,
                           grace ? Asking{.grace = *grace} : Asking{.hasty = true});

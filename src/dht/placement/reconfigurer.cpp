@@ -59,12 +59,13 @@ Situation Reconfigurer::situation(const Replica& replica, const Evidence& eviden
   Situation seen{.replica = replica,
                  .verdict = replica.verdict(evidence),
                  .now = evidence.now,
-                 .network = {peers.machine_count(), peers.region_count()},
+                 .network = peers.landscape(),
                  .peers = peers.rows().size(),
                  .has_mass_outage = peers.has_mass_outage(),
                  .is_leaving = context_.leaving,
                  .network_seconds = context_.network_clock.seconds(),
-                 .floor = census_.evidence()};
+                 .floor = census_.evidence(),
+                 .directory = &peers};
   seen.is_filled_by_range = loads_.own().full() && loads_.of(replica).bytes > loads_.own().bytes() / 2 &&
                             replica.config().range.depth < natural_depth(peers.count()) + kExtraDepthWhenFull;
   if (context_.syncs_fail_since) {

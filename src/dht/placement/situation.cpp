@@ -36,7 +36,7 @@ Time Situation::due(const Tries& tries) const {
     return now + (kOrphanedAfter - verdict.holders_unheard);
   }
   return std::min(replica.leads() ? due_as_first_holder(tries) : Time::max(),
-                  replica.me()->votes ? turn_to_suspend(tries) : Time::max());
+                  replica.me()->votes ? turn_to_suspend(tries) : turn_without_a_vote());
 }
 
 bool Situation::has_own_business() const {
@@ -67,6 +67,17 @@ Time Situation::turn_to_suspend(const Tries& tries) const {
          (turns_before_mine * (kTurnToAct + verdict.slack));
 }
 
+Time Situation::turn_without_a_vote() const {
+  Duration silence = Duration::max();
+  for (const size_t holder : places(config().holder_count())) {
+    silence = config().members[holder].votes ? std::min(silence, verdict.members[holder].unheard) : silence;
+  }
+  if (silence == Duration::max()) {
+    return Time::max();
+  }
+  return now - silence + silence_to_suspend() + (static_cast<int64_t>(*replica.place()) * (kTurnToAct + verdict.slack));
+}
+
 Time Situation::due_as_first_holder(const Tries& tries) const {
   const ConfigDraft next = draft();
   const auto returns = [&](size_t member) { return may_return(member) && next.wants_back(member); };
@@ -75,7 +86,7 @@ Time Situation::due_as_first_holder(const Tries& tries) const {
     return !member.holds() &&
            verdict.members[place].unreached > (member.votes ? silence_to_unseat() : silence_to_replace());
   };
-  if ((next.is_confined() && network.machines > 1) || std::ranges::any_of(places(config().members.size()), returns)) {
+  if ((next.is_confined() && network.machines() > 1) || std::ranges::any_of(places(config().members.size()), returns)) {
     return Time::min();
   }
   const bool floor_changes = floor.updated(SteadyPeers::of(config()), {}) != SteadyPeers::of(config());
@@ -129,6 +140,9 @@ bool Situation::may_return(size_t member) const {
 ConfigDraft Situation::draft() const {
   ConfigDraft next(config(), network, peers);
   next.start_from(floor);
+  if (directory != nullptr) {
+    next.locate(*directory);
+  }
   for (const size_t member : places(replica.leads() ? config().members.size() : 0)) {
     const Time out_since = replica.known_since(member);
     const Time caught_up_at = std::clamp(verdict.members[member].kept_up_at, out_since, out_since + kLatestReprieve);

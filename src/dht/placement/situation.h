@@ -20,7 +20,7 @@ struct Situation {
   RangeVerdict verdict;
   Time now;
   // Of all the live peers.
-  Spread network;
+  Landscape network;
   // Those that have lately gone included.
   size_t peers = kVoters;
   bool has_mass_outage = false;
@@ -35,6 +35,8 @@ struct Situation {
   bool is_filled_by_range = false;
   // From outside the range.
   FloorEvidence floor{};
+  // It tells the members' areas. Without it, they are as the configuration has them.
+  const PeerTable* directory = nullptr;
 
   const Config& config() const { return replica.config(); }
 
@@ -59,6 +61,8 @@ struct Situation {
   Duration usual_patience() const;
   bool has_own_business() const;
   Time turn_to_suspend(const Tries& tries) const;
+  // Such a holder hears only those that it asks for its lease, so it acts once all the voting ones are silent.
+  Time turn_without_a_vote() const;
   // For what only the first holder watches: witnesses, suspended members and the range's shape.
   Time due_as_first_holder(const Tries& tries) const;
 };

@@ -40,9 +40,9 @@ void RunningQuantile::add(Duration sample) {
 }
 
 LatencyModel::RegionId LatencyModel::region_id(const PeerInfo& peer) const {
-  const Duration round_trip = peer.region != own_region_ ? 0us : rpc_.round_trip(peer.address).value_or(0us);
+  const Duration round_trip = peer.area != self_.area ? 0us : rpc_.round_trip(peer.address).value_or(0us);
   const uint64_t distance_class = std::bit_width(static_cast<uint64_t>(round_trip / kFar));
-  return (distance_class << 32) | peer.region;
+  return (distance_class << 32) | peer.area;
 }
 
 LatencyModel::Region& LatencyModel::region_of(const PeerInfo& peer) {
@@ -53,7 +53,7 @@ LatencyModel::Region& LatencyModel::region_of(const PeerInfo& peer) {
   if (regions_.size() == kMaxRegions) {
     regions_.pop_back();
   }
-  const bool foreign = peer.region != own_region_;
+  const bool foreign = peer.area != self_.area;
   const Duration guess = foreign ? kFarGuess : std::max(kNearGuess, rpc_.round_trip(peer.address).value_or(0us));
   return regions_.emplace_back(Region{id, foreign, {0.5, guess}, {kTailQuantile, 2 * guess}});
 }

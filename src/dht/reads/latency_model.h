@@ -27,10 +27,10 @@ class RunningQuantile {
 // twice, so most is learned for regions and machines, and only the exceptions for single peers.
 class LatencyModel {
  public:
-  LatencyModel(const Clock& clock, const transport::Rpc& rpc, uint32_t own_region)
-      : clock_(clock), rpc_(rpc), own_region_(own_region) {}
+  LatencyModel(const Clock& clock, const transport::Rpc& rpc, const PeerInfo& self)
+      : clock_(clock), rpc_(rpc), self_(self) {}
 
-  // A label, and above it a class of measured distance.
+  // An area, and above it a class of measured distance.
   using RegionId = uint64_t;
   // No message is late before it has taken this much longer than its like.
   static constexpr Duration kLeastMargin = 1ms;
@@ -82,7 +82,8 @@ class LatencyModel {
 
   const Clock& clock_;
   const transport::Rpc& rpc_;
-  uint32_t own_region_;
+  // Its area may change.
+  const PeerInfo& self_;
   std::vector<Region> regions_;
   // Peers that were late, or had a queue.
   std::map<PeerId, Peer> exceptions_;

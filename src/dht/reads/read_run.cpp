@@ -39,7 +39,7 @@ ReadContext::ReadContext(Runtime& runtime, transport::Rpc& rpc, Directory& direc
       rpc(rpc),
       directory(directory),
       server(runtime.spare_cores, rpc, directory, replicas, counters),
-      latency(runtime.clock, rpc, directory.self().region),
+      latency(runtime.clock, rpc, directory.self()),
       choice(directory, latency, runtime.random),
       hearings(runtime, rpc, directory) {}
 

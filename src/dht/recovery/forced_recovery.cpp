@@ -18,11 +18,13 @@ namespace {
 constexpr double kLargestShareOfSuspects = 1.0 / 16;
 // Each takes in the peers that were late for the one before.
 constexpr int kMostDiagnoses = 4;
+// Of the peers that follow a lost range on the ring.
+constexpr size_t kMostHeirsConsidered = 512;
 
 // The holders fill from all the survivors' disks.
 Config rebuilt_from(Range range, const std::vector<PeerInfo>& survivors, Epoch epoch, uint64_t rebuild) {
   Config rebuilt{.range = range, .epoch = epoch, .history_since = epoch, .rebuild = rebuild};
-  for (const PeerInfo& peer : varied(survivors, kVoters)) {
+  for (const PeerInfo& peer : Landscape(survivors).varied(survivors, kVoters)) {
     const bool holds = rebuilt.members.size() < kHolders;
     rebuilt.members.push_back({peer, holds ? Role::filling : Role::witness, holds ? epoch : 0});
   }
@@ -75,8 +77,8 @@ std::vector<PeerInfo> survivors_of(const Config& config, const Muster::Findings&
 std::vector<PeerInfo> neighbours_of(Range range, std::vector<PeerInfo> peers) {
   std::ranges::rotate(peers,
                       std::ranges::lower_bound(peers, PeerId{static_cast<uint64_t>(range.first)}, {}, &PeerInfo::id));
-  peers.resize(std::min(peers.size(), kWidestNeighbourhood));
-  return varied(peers, kVoters);
+  peers.resize(std::min(peers.size(), kMostHeirsConsidered));
+  return Landscape(peers).varied(peers, kVoters);
 }
 
 std::vector<PeerInfo> heirs_of(const Config& config, const Muster::Findings& findings) {

@@ -5,6 +5,7 @@
 
 #include "dht/common_wire.h"
 #include "dht/gather.h"
+#include "dht/placement/neighbourhood.h"
 #include "dht/placement/shape.h"
 
 namespace mosaic::dht {

@@ -97,7 +97,7 @@ Task<> Rescue::look_after(Config config) {
       peers.push_back(from_wire(offer.peer()));
     }
   }
-  for (const PeerInfo& peer : varied(peers, kVoters)) {
+  for (const PeerInfo& peer : context_.directory.peers().landscape().varied(peers, kVoters)) {
     if (holders.size() + helpers.size() < kMinCopies && !includes(with_copies, peer.id)) {
       co_await ask_to_help(peer, config);
     }

@@ -274,7 +274,7 @@ Task<> Handovers::follow_other_holders(Plan plan) {
 
 bool Handovers::keeps_list_for_now(Word retired) {
   const Time now = runtime_.clock.now();
-  return dht_.directory().peers().region_count() > 1 && !may_have_retired_apart(retired) &&
+  return dht_.directory().peers().landscape().large_areas() > 1 && !may_have_retired_apart(retired) &&
          now < kept_until_.try_emplace(retired, now + kTimeToSpread).first->second;
 }
 

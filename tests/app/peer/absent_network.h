@@ -42,7 +42,7 @@ class AbsentNetwork {
     }
   }
   void declare(size_t peer, dht::Condition condition) {
-    rows_[peer] = {rows_[peer].info, rows_[peer].stamp + 1, 0, condition, dht::Release().highest};
+    rows_[peer] = {rows_[peer].info, condition, dht::Release().highest, rows_[peer].stamp + 1};
     dht::wire::RouteDescription news;
     news.add_peers(rows_[peer].fact());
     directory_.absorb(news.SerializeAsString());

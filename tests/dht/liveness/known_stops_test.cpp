@@ -4,6 +4,7 @@
 
 #include "dht/consensus/lineage.h"
 #include "runtime/simulated/stutter.h"
+#include "tests/dht/liveness/service.h"
 #include "tests/dht/replication/machines.h"
 #include "tests/dht/replication/regions.h"
 #include "tests/open_bug.h"
@@ -11,56 +12,11 @@
 namespace mosaic::dht::testing {
 namespace {
 
-using Peers = std::vector<TestPeer*>;
-
 constexpr Key kKey{uint64_t{5} << 60};
-
-bool reads_everything(TestNetwork& network, TestPeer& asker) {
-  return std::ranges::all_of(network.saved, [&](const auto& saved) {
-    const std::optional<std::string> answer = network.get(asker, saved.first);
-    EXPECT_EQ(answer.value_or(saved.second), saved.second);
-    return answer.has_value();
-  });
-}
-
-bool saves_everywhere(TestNetwork& network, TestPeer& through) {
-  return std::ranges::all_of(std::views::iota(uint64_t{0}, uint64_t{512}),
-                             [&](uint64_t part) { return network.put(through, Key{part << 55}, "anywhere"); });
-}
 
 void stop_cleanly(TestNetwork& network, TestPeer& peer) {
   network.world.run(peer.dht().stop());
   peer.kill();
-}
-
-// Returns the last so many, which are part-time.
-Peers found_with_laptops(TestNetwork& network, std::vector<std::string> labels, size_t count) {
-  for (size_t laptop = 0; laptop < count; ++laptop) {
-    labels.push_back("laptop " + std::to_string(laptop));
-  }
-  Peers laptops;
-  for (const std::string& label : labels) {
-    TestPeer& peer = network.add_on(label, network.peers.empty() ? labels.size() : 0);
-    if (label.starts_with("laptop")) {
-      peer.options.is_part_time = [] { return true; };
-      peer.options.founding_peers = network.peers.size() == 1 ? labels.size() : 0;
-      peer.kill();
-      peer.start();
-      peer.options.founding_peers = 0;
-      laptops.push_back(&peer);
-    }
-  }
-  network.settle();
-  network.put_many(200);
-  // A badly placed range looks for a better place once a minute.
-  network.world.run_for(75s);
-  return laptops;
-}
-
-void expect_full_service(TestNetwork& network) {
-  network.settle(120s);
-  network.put_many(20);
-  network.expect_nothing_lost();
 }
 
 TEST(KnownStops, TwoHoldersDieAndTheOtherTwoCrashASecondLater) {
@@ -169,84 +125,6 @@ TEST(KnownStops, ALonePeerBesideAServerDoesNotReturnFromAPowerCut) {
   expect_full_service(network);
 }
 
-TEST(KnownStops, ThreeLonePeersFailBesideAServerAndALaptop) {
-  TestNetwork network(machines("BCDAAAA"));
-  restart_as_part_time(network.add_on("laptop"));
-  network.put_many(200);
-  network.world.run_for(75s);
-  const auto lone_peers = network.peers | std::views::take(3);
-  std::ranges::for_each(lone_peers, &TestPeer::kill);
-  network.world.run_for(2min);
-  expect_open_bug("three-of-five-voters-fail-together", reads_everything(network, network.peers[3]));
-
-  std::ranges::for_each(lone_peers, &TestPeer::start);
-  expect_full_service(network);
-}
-
-TEST(KnownStops, NightFallsOnFourServersAndSixtyLaptops) {
-  TestNetwork network(0);
-  const Peers laptops = found_with_laptops(network, machines("ABCD"), 60);
-  std::ranges::for_each(laptops, &TestPeer::kill);
-  network.world.run_for(70s);
-  expect_open_bug("ranges-see-only-their-neighbours", reads_everything(network, network.peers[0]));
-
-  std::ranges::for_each(laptops, &TestPeer::start);
-  expect_full_service(network);
-}
-
-TEST(KnownStops, TheLargeMachineIsLostBesideFourServersAndFiftyLaptops) {
-  constexpr size_t kOnLargeMachine = 40;
-  TestNetwork network(0);
-  found_with_laptops(network, machines("BCDE" + std::string(kOnLargeMachine, 'A')), 50);
-  const auto lost = network.peers | std::views::drop(4) | std::views::take(kOnLargeMachine);
-  std::ranges::for_each(lost, &TestPeer::kill);
-  network.world.run_for(70s);
-  expect_open_bug("ranges-see-only-their-neighbours", reads_everything(network, network.peers[0]));
-
-  std::ranges::for_each(lost, &TestPeer::start);
-  expect_full_service(network);
-}
-
-TEST(KnownStops, AMachineWithRoomJoinsALargeOneAndManyFullPeers) {
-  constexpr size_t kLonePeers = 24;
-  TestNetwork network(machines("abcdefghijklmnopqrstuvwx" + std::string(70, 'A')));
-  network.put_many(100);
-  const auto set_full = [&](bool is_full) {
-    for (TestPeer& peer : network.peers | std::views::take(kLonePeers)) {
-      peer.running->store.full = is_full;
-    }
-  };
-  set_full(true);
-  ASSERT_FALSE(saves_everywhere(network, network.peers.back()));
-  TestPeer& added = network.add_on("B");
-  network.world.run_for(2min);
-  expect_open_bug("ranges-see-only-their-neighbours", saves_everywhere(network, added));
-
-  set_full(false);
-  expect_full_service(network);
-}
-
-TEST(KnownStops, TheLastHolderIsALaptopWithoutAVote) {
-  TestNetwork network(0);
-  const Peers laptops = found_with_laptops(network, {}, 4);
-  Peers servers;
-  for (const std::string& machine : machines("ABCD")) {
-    servers.push_back(&network.add_on(machine));
-    servers.back()->running->store.nearly_full = true;
-  }
-  network.world.run_for(2min);
-  ASSERT_TRUE(saves_everywhere(network, *servers[0]));
-  std::ranges::for_each(laptops | std::views::take(3), &TestPeer::kill);
-  for (TestPeer* server : servers) {
-    server->running->store.nearly_full = false;
-  }
-  network.world.run_for(3min);
-  expect_open_bug("last-holder-has-no-vote", saves_everywhere(network, *servers[0]));
-
-  std::ranges::for_each(laptops | std::views::take(3), &TestPeer::start);
-  expect_full_service(network);
-}
-
 // Of seven peers, two stop cleanly as two others die. Returns whether the five serve again.
 bool serve_after_clean_starts(int starts) {
   TestNetwork network(7);
@@ -323,8 +201,8 @@ TEST(KnownStops, ThreePeersRestartAndOneCannotSync) {
 }
 
 // Their plans overlap, so none of them sees that another has resigned.
-TEST(KnownStops, TheDisksOfDistantPeersFailTogether) {
-  TestNetwork network(5);
+bool reads_while_all_disks_fail(uint64_t seed) {
+  TestNetwork network(5, 5, seed);
   network.put_many(50);
   network.world.fabric().set_all_links({.delay = 40ms});
   const auto set_failing = [&](bool do_fail) {
@@ -334,13 +212,20 @@ TEST(KnownStops, TheDisksOfDistantPeersFailTogether) {
   };
   set_failing(true);
   for (uint64_t range = 0; range < 16; ++range) {
-    ASSERT_FALSE(network.put(network.peers[0], Key{range << 60}, "unsaved", 1ms));
+    EXPECT_FALSE(network.put(network.peers[0], Key{range << 60}, "unsaved", 1ms));
   }
   network.world.run_for(1min);
-  expect_open_bug("full-disks-everywhere-stop-reads", reads_everything(network, network.peers[0]));
+  const bool reads = reads_everything(network, network.peers[0]);
 
   set_failing(false);
   expect_full_service(network);
+  return reads;
+}
+
+// It takes a race, which not every seed has.
+TEST(KnownStops, TheDisksOfDistantPeersFailTogether) {
+  expect_open_bug("full-disks-everywhere-stop-reads",
+                  std::ranges::all_of(std::views::iota(1U, 9U), reads_while_all_disks_fail));
 }
 
 // Of a range with three holders, in a network without room. Returns whether the range takes a deletion afterwards.
@@ -423,8 +308,8 @@ TEST(KnownStops, ARecoveryBeginsASecondAfterDeathsBesideALeaver) {
 }
 
 // Whether a lone peer that stutters is gone after half a minute.
-bool leaves_beside_a_lone_peer(bool that_stutters) {
-  TestNetwork network(machines("AAABC"));
+bool leaves_beside_a_lone_peer(bool that_stutters, uint64_t seed) {
+  TestNetwork network(machines("AAABC"), seed);
   network.put_many(100);
   const auto write_for = [&](Duration length) {
     for (const Time end = network.world.now() + length; network.world.now() < end; network.world.run_for(50ms)) {
@@ -449,8 +334,9 @@ bool leaves_beside_a_lone_peer(bool that_stutters) {
 }
 
 TEST(KnownStops, OneOfTwoSlowLonePeersLeaves) {
-  EXPECT_TRUE(leaves_beside_a_lone_peer(false));
-  expect_open_bug("leave-crawls-beside-a-second-slow-machine", leaves_beside_a_lone_peer(true));
+  EXPECT_TRUE(leaves_beside_a_lone_peer(false, 1));
+  expect_open_bug("leave-crawls-beside-a-second-slow-machine",
+                  std::ranges::all_of(std::views::iota(1U, 9U), std::bind_front(leaves_beside_a_lone_peer, true)));
 }
 
 }  // namespace

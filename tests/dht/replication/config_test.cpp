@@ -27,7 +27,7 @@ Config founded(uint32_t size) {
   for (uint32_t number = 1; number <= size; ++number) {
     candidates.push_back({peer(number)});
   }
-  return ConfigDraft::found({}, candidates);
+  return ConfigDraft::found({}, candidates, {});
 }
 
 using Absence = ConfigDraft::Absence;

@@ -19,7 +19,7 @@ class Epochs {
           {{PeerId{number}, Incarnation{number}, {number, 1}, machine, static_cast<uint32_t>(region)}});
       candidates_.back().peer.is_part_time = percent_part_time > 0 && random_.below(100) < percent_part_time;
     }
-    config = ConfigDraft::found({}, candidates_);
+    config = ConfigDraft::found({}, candidates_, {kVoters, kRegionsToSpareOne});
   }
 
   // False if nothing changes.
@@ -48,7 +48,7 @@ class Epochs {
                                           candidates_[3].peer};
       if (random_.below(4) == 0) {
         draft.set_extra_holders(random_.below(2) * 3);
-      } else if (Spread(team).steady == kSteadyHolders) {  // The balancer wishes for no other.
+      } else if (Landscape().spread_of(team).steady == kSteadyHolders) {  // The balancer wishes for no other.
         draft.hand_over(team);
       }
     }

@@ -1,7 +1,6 @@
 // Where three machines have enough peers, none has the majority of a range's votes.
 #include "dht/placement/config_draft.h"
 #include "tests/dht/replication/test_network.h"
-#include "tests/open_bug.h"
 
 namespace mosaic::dht::testing {
 namespace {
@@ -46,7 +45,7 @@ TEST(Majorities, AMoveGivesNoMachineAFourthVote) {
   ASSERT_TRUE(outlasts_machine('A', range_of(all)));
   ConfigDraft draft(range_of(all), {3, 1});
   draft.hand_over({all[0].peer, all[1].peer, all[2].peer, all[7].peer});
-  expect_open_bug("one-machine-gets-a-fourth-vote", outlasts_machine('A', finished(draft, all).value()));
+  EXPECT_TRUE(outlasts_machine('A', finished(draft, all).value()));
 }
 
 TEST(Majorities, AFurtherHolderVotesBeforeAMachinesFourthPeer) {
@@ -58,7 +57,7 @@ TEST(Majorities, AFurtherHolderVotesBeforeAMachinesFourthPeer) {
   further.votes = false;
   hot.members.insert(hot.members.begin() + kHolders, further);
   const Config next = finished(ConfigDraft(hot, {3, 1}), all).value_or(hot);
-  expect_open_bug("one-machine-gets-a-fourth-vote", outlasts_machine('A', next));
+  EXPECT_TRUE(outlasts_machine('A', next));
 }
 
 }  // namespace

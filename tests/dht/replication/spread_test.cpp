@@ -412,7 +412,9 @@ TEST(Spread, ARangeThatCoolsKeepsItsMachines) {
 }
 
 TEST(Spread, AHotRangeLooksForTheMachinesThatItLacks) {
-  EXPECT_FALSE(served_by("AAAAAABC").lacks_members());
+  EXPECT_FALSE(served_by("AAAABBCC").lacks_members());
+  // Only witnesses, since one machine would have most votes.
+  EXPECT_TRUE(served_by("AAAAAABC").lacks_members());
   ConfigDraft draft = served_by("AAAAAAAB");
   EXPECT_TRUE(draft.lacks_members());
   draft.recruit(std::vector<Candidate>{{peer_on('A', 20)}, {peer_on('C', 21), 1}});

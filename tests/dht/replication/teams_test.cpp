@@ -76,7 +76,7 @@ TEST(Teams, AHandOverChangesTheRouteToTheNewTeamBeforeTheOldOneGoes) {
     const PeerInfo peer{PeerId{i}, Incarnation{i}, {i, 1}, i, 0};
     i <= 7 ? founders.push_back({peer}) : team.push_back(peer);
   }
-  Config config = ConfigDraft::found({}, founders);
+  Config config = ConfigDraft::found({}, founders, {kVoters, 1});
   const std::vector<PeerInfo> old_team = config.route().holders;
   ConfigDraft handing(config);
   handing.hand_over(team);

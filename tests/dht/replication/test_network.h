@@ -84,7 +84,7 @@ class TestNetwork {
   }
 
   // With a peer for each of these labels, and the first as the founder.
-  explicit TestNetwork(const std::vector<std::string>& machines) : world(1) {
+  explicit TestNetwork(const std::vector<std::string>& machines, uint64_t seed = 1) : world(seed) {
     for (const std::string& machine : machines) {
       add_on(machine, peers.empty() ? machines.size() : 0);
     }

@@ -160,7 +160,7 @@ TEST(CopyCounter, AgreesWithAFreshCountThroughRandomChanges) {
     const bool goes = random.below(4) == 0;
     wire::RouteDescription news;
     news.add_peers(
-        PeerRow{peer, step, goes ? 1U : 0U, {.slow = step % 3 == 0, .leaving = goes && step % 4 == 0}}.fact());
+        PeerRow{peer, {.slow = step % 3 == 0, .leaving = goes && step % 4 == 0}, 0, step, goes ? 1U : 0U}.fact());
     const Range range = Range::around(Key{random()}, 3 + random.below(12));
     append(*news.mutable_route(), range.first);
     append(*news.mutable_route(), range.depth);

@@ -5,7 +5,7 @@
 namespace mosaic::dht::testing {
 namespace {
 
-const PeerRow kLater{.info = {PeerId{7}, Incarnation{8}, {9, 10}}, .stamp = 1, .level = 200};
+const PeerRow kLater{.info = {PeerId{7}, Incarnation{8}, {9, 10}}, .level = 200, .stamp = 1};
 
 void tell(Directory& directory, const std::string& fact) {
   wire::RouteDescription description;

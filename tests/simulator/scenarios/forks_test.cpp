@@ -572,7 +572,7 @@ TEST(Rejoin, OfAPeerThatDiesAtOnceLeavesNoSearchPartial) {
   Simulation simulation(1, {.peers = 100, .machines = 5, .index = {.frozen = true}});
   simulation.require_settling();
   dht::Dht& teller = simulation.cluster.peer(0).node->dht();
-  dht::PeerRow dead{.info = teller.self(), .stamp = 1, .condition = {.owes_records = true}};
+  dht::PeerRow dead{.info = teller.self(), .condition = {.owes_records = true}, .stamp = 1};
   dead.info.id = dht::PeerId{1};
   dead.info.address = simulation.cluster.add_outsider().host.address();
   // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): as gossip would

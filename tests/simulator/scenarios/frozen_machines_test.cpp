@@ -164,12 +164,12 @@ TEST_P(FrozenMachines, MissNoOldImageWhenTheyLearnOfAHandoverDuringAnUpload) {
 TEST(AHandoverAcrossRegions, CostsNoSecondFarClockWhileItsNewsSpreads) {
   Simulation simulation(1, {.peers = 24, .machines = 24, .regions = 3, .index = {.split_at = 1'000'000}});
   Cluster& cluster = simulation.cluster;
-  simulation.require_settling();
-  const Picture picture = publish_new_images(simulation, kImages).front()->picture;
   simulation.world.fabric().set_links([&cluster](Address from, Address to) {
     const auto region_of = [&](Address address) { return cluster.peer_at(address)->node->dht().self().region; };
     return simulated::Link{.delay = region_of(from) == region_of(to) ? 10ms : 75ms};
   });
+  simulation.require_settling();
+  const Picture picture = publish_new_images(simulation, kImages).front()->picture;
   const std::vector<Peer*> peers = cluster.running();
   const auto knows = [](Peer* peer) { return !peer->node->index().vocabulary().retirements().empty(); };
   const auto time_of_lookup = [&](Peer* asker) {

@@ -650,6 +650,11 @@ class SearchingWithHoldersDown : public Searching {
 };
 
 TEST_F(SearchingWithHoldersDown, AnUnreadableRecordIsUnverifiedAndNotReturned) {
+  // The lookups must still find a holder.
+  while (std::ranges::is_permutation(simulation.cluster.holders_of(ImageId::of(original).key),
+                                     simulation.cluster.holders_of(index::kFirstWord))) {
+    original = fresh(original.size());
+  }
   const size_t via = crash_holders_of(publish(original).key);
   for (const Descriptors& query : {original, copy_of(original)}) {
     const SearchAnswer answer = *ask(query, {}, via);
