@@ -4,6 +4,7 @@
 #include <cmath>
 #include <map>
 #include <numbers>
+#include <set>
 
 #include "runtime/hash.h"
 #include "search/query/shortlist.h"
@@ -13,7 +14,21 @@ namespace {
 
 // A streamed stranger's key is its number.
 constexpr dht::Key kOriginal{uint64_t{1} << 60};
+constexpr dht::Key kLightCopy{uint64_t{1} << 61};
 constexpr uint64_t kFirstDrawnKey = uint64_t{1} << 40;
+// The light copy has every so manyth descriptor of the query.
+constexpr size_t kStrideOfLightCopy = 3;
+
+Picture light_copy_of(const Picture& query) {
+  Picture copy{.width = query.width, .height = query.height};
+  for (size_t i = 0; i < query.body.codes.size(); i += kStrideOfLightCopy) {
+    copy.body.codes.push_back(query.body.codes[i]);
+    if (!query.body.keypoints.empty()) {
+      copy.body.keypoints.push_back(query.body.keypoints[i]);
+    }
+  }
+  return copy;
+}
 
 // The code that is `distance` from `target`, on the line from there to `code`.
 vision::Code moved_towards(vision::Code code, const vision::Code& target, double distance) {
@@ -51,10 +66,13 @@ class DenseSearch {
                .height = copy.query.height} {}
 
   SearchTally run(const search::SearchOptions& options) && {
-    for (const Question& question : questions_of(copy_, options, setting_.vocabulary)) {
+    const std::vector<Question> questions = questions_of(copy_, options, setting_.vocabulary);
+    std::set<index::Word> words;
+    for (const Question& question : questions) {
       findings_.push_back({.descriptor = question.position, .wanted_hits = kHits});
       for (const Question::Lookup& lookup : question.lookups) {
         ++tally_.lookups;
+        words.insert(lookup.word);
         if (density_ != nullptr) {
           draw_answer(question, lookup);
         } else {
@@ -64,6 +82,7 @@ class DenseSearch {
       tally_.true_hits +=
           static_cast<double>(std::ranges::count(findings_.back().hits, kOriginal, &storage::Hit::image));
     }
+    tally_.words = static_cast<double>(words.size());
     const std::vector<search::SearchResult> results = judge(options);
     for (const search::SearchResult& result : results) {
       const bool is_copy = result.match == search::Match::copy;
@@ -74,7 +93,11 @@ class DenseSearch {
         tally_.called_copy = is_copy ? 1 : 0;
       }
     }
-    return tally_;
+    SearchTally tally = tally_;
+    add_light_copy(questions);
+    tally.found_beside_a_copy = static_cast<double>(std::ranges::count(
+        judge(options), kOriginal, [](const search::SearchResult& result) { return result.record.id.key; }));
+    return tally;
   }
 
  private:
@@ -92,6 +115,21 @@ class DenseSearch {
       hit.keypoint = copy_.original.body.keypoints[ordinal];
     }
     findings_.back().add({&hit, 1}, static_cast<uint16_t>(std::min<double>(background, vision::kMaxDistance)));
+  }
+
+  void add_light_copy(std::span<const Question> questions) {
+    const search::Body body = light_copy_of(copy_.query).body;
+    const std::vector<index::Word> filed = filed_words(body.codes, setting_.vocabulary);
+    for (size_t i = 0; i < questions.size(); ++i) {
+      const auto ordinal = static_cast<uint16_t>(questions[i].position / kStrideOfLightCopy);
+      if (questions[i].position % kStrideOfLightCopy == 0 &&
+          std::ranges::count(questions[i].lookups, filed[ordinal], &Question::Lookup::word) > 0) {
+        const storage::Hit hit{.image = kLightCopy,
+                               .ordinal = ordinal,
+                               .keypoint = body.keypoints.empty() ? vision::Keypoint() : body.keypoints[ordinal]};
+        findings_[i].add({&hit, 1}, findings_[i].background);
+      }
+    }
   }
 
   void scan_whole(uint16_t position, const Question::Lookup& lookup) {
@@ -146,6 +184,9 @@ class DenseSearch {
   }
 
   Picture picture_of(dht::Key image) const {
+    if (image == kLightCopy) {
+      return light_copy_of(copy_.query);
+    }
     const auto number = static_cast<uint64_t>(image);
     if (image == kOriginal || number < kFirstDrawnKey) {
       return image == kOriginal ? copy_.original : setting_.collection.stranger(number);
@@ -159,7 +200,8 @@ class DenseSearch {
 
   std::vector<search::SearchResult> judge(const search::SearchOptions& options) {
     const auto candidates = search::count_votes(findings_, query_.body.keypoints, search::Shortlist::kFaintVotes);
-    search::Shortlist shortlist(options.k, options.exhaustive);
+    search::Shortlist shortlist(options.k, options.exhaustive,
+                                budget_of(copy_, options, setting_.vocabulary).reads_widely);
     search::Verdicts verdicts(query_);
     const auto next_round = [&] {
       const std::vector<dht::Key> images = shortlist.worth_reading(candidates, findings_);

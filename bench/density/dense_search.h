@@ -52,6 +52,9 @@ struct SearchTally {
   double called_copy = 0;
   double false_copies = 0;
   double true_hits = 0;
+  // It is among the results of the same search when a light copy of the query is published too.
+  double found_beside_a_copy = 0;
+  double words = 0;
   double lookups = 0;
   double signatures = 0;
   double records = 0;

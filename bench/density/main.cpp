@@ -144,8 +144,9 @@ class Trial {
     const auto named = [&](std::string_view kind) {
       return file(fmt::format("{}-{}-{}", kind, copies_.size(), streamed_));
     };
-    companions_ =
-        kept<Neighbours>(named("companions"), [&] { return stream_strangers(setting_, copies_, 0, first, {}); });
+    companions_ = first == 0 ? std::vector<Neighbours>(starts_.back()) : kept<Neighbours>(named("companions"), [&] {
+      return stream_strangers(setting_, copies_, 0, first, {});
+    });
     for (const Probe& probe : probes_) {
       if (samples_.empty() || samples_.back().word != probe.word) {
         samples_.push_back({.word = probe.word});
@@ -194,12 +195,12 @@ class Trial {
     });
     const auto mean = [&](double SearchTally::* field) { return mean_of(tallies, field); };
     fmt::print(
-        "  {} {} {:8}: recall@1 {:.4f}, called a copy {:.4f}, false copies {:.4f}, {:.1f} true hits, {:.0f} lookups, "
-        "{:.0f} signatures, {:.2f} records\n",
+        "  {} {} {:8}: recall@1 {:.4f}, called a copy {:.4f}, found beside a copy {:.4f}, false copies {:.4f}, "
+        "{:.1f} true hits, {:.0f} words, {:.0f} lookups, {:.0f} signatures, {:.2f} records\n",
         tallies.size(), edit == Edit::hard ? "hard" : "easy", with_keypoints ? "pictures" : "bare",
-        mean(&SearchTally::found), mean(&SearchTally::called_copy), mean(&SearchTally::false_copies),
-        mean(&SearchTally::true_hits), mean(&SearchTally::lookups), mean(&SearchTally::signatures),
-        mean(&SearchTally::records));
+        mean(&SearchTally::found), mean(&SearchTally::called_copy), mean(&SearchTally::found_beside_a_copy),
+        mean(&SearchTally::false_copies), mean(&SearchTally::true_hits), mean(&SearchTally::words),
+        mean(&SearchTally::lookups), mean(&SearchTally::signatures), mean(&SearchTally::records));
   }
 
   const Options& options_;

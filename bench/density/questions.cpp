@@ -1,6 +1,6 @@
 #include "bench/density/questions.h"
 
-#include "search/query/pruning.h"
+#include "runtime/check.h"
 #include "search/records/filing_choice.h"
 
 namespace mosaic::bench {
@@ -20,18 +20,26 @@ std::vector<index::Word> filed_words(const Codes& codes, const index::Vocabulary
   return words;
 }
 
+search::LookupBudget budget_of(const Copy& copy, const search::SearchOptions& options,
+                               const index::Vocabulary& vocabulary) {
+  return search::budget_for(copy.query.body, options, vocabulary.rough_word_count());
+}
+
 std::vector<Question> questions_of(const Copy& copy, const search::SearchOptions& options,
                                    const index::Vocabulary& vocabulary) {
   const search::Body& query = copy.query.body;
   const Codes& stored = copy.original.body.codes;
   const std::vector<index::Word> filed = filed_words(stored, vocabulary);
-  const std::vector<search::PlacedDescriptor> chosen = search::descriptors_of(
-      search::plan_lookups(query.codes, search::budget_for(query, options, vocabulary.rough_word_count()), vocabulary));
-  const size_t breadth = std::min(chosen.size(), search::breadth_of(query, options));
+  const search::LookupBudget budget = budget_of(copy, options, vocabulary);
+  const std::vector<search::PlacedDescriptor> chosen =
+      search::descriptors_of(search::plan_lookups(query.codes, budget, vocabulary));
 
   std::vector<Question> questions;
   for (const search::PlacedDescriptor& descriptor : chosen) {
-    Question question{descriptor.position, std::min(4 * questions.size() / breadth, kEfforts.size() - 1), {}};
+    const size_t effort_place =
+        std::ranges::find(kEfforts, budget.effort_at(questions.size(), chosen.size())) - kEfforts.begin();
+    check(effort_place < kEfforts.size(), "the search's efforts are those that were measured");
+    Question question{descriptor.position, effort_place, {}};
     for (const index::Word word : descriptor.words) {
       Question::Truth nearest{.distance = kFarthestTruth};
       for (size_t ordinal = 0; ordinal < stored.size(); ++ordinal) {

@@ -5,11 +5,12 @@
 
 #include "bench/density/collection.h"
 #include "index/vocabulary/vocabulary.h"
+#include "search/query/pruning.h"
 
 namespace mosaic::bench {
 
-// Those of a search, likeliest descriptors first.
-inline constexpr std::array<uint8_t, 3> kEfforts{12, 8, 6};
+// All that a search uses.
+inline constexpr std::array<uint8_t, 4> kEfforts{12, 8, 6, 16};
 inline constexpr uint8_t kHits = 4;
 
 // What all stages work on.
@@ -40,6 +41,8 @@ struct Question {
 // The word of each code, as a publisher files them.
 std::vector<index::Word> filed_words(const Codes& codes, const index::Vocabulary& vocabulary);
 // A query with keypoints asks more than one without.
+search::LookupBudget budget_of(const Copy& copy, const search::SearchOptions& options,
+                               const index::Vocabulary& vocabulary);
 std::vector<Question> questions_of(const Copy& copy, const search::SearchOptions& options,
                                    const index::Vocabulary& vocabulary);
 

@@ -236,10 +236,12 @@ class Trial {
     return !plans.empty();
   }
 
+  search::LookupBudget budget(const search::Body& query) const {
+    return search::budget_for(query, options_.search, index_.vocabulary().rough_word_count());
+  }
+
   std::vector<search::PlacedDescriptor> plan(const search::Body& query) const {
-    const index::Vocabulary& vocabulary = index_.vocabulary();
-    search::LookupPlan plan = search::plan_lookups(
-        query.codes, search::budget_for(query, options_.search, vocabulary.rough_word_count()), vocabulary);
+    search::LookupPlan plan = search::plan_lookups(query.codes, budget(query), index_.vocabulary());
     search::pack_by_team(plan, [this](index::Word word) { return team_of(word); });
     return search::descriptors_of(plan);
   }
@@ -267,7 +269,7 @@ class Trial {
     tally.words = static_cast<double>(words.size());
 
     const auto candidates = search::count_votes(findings, {}, search::Shortlist::kFaintVotes);
-    search::Shortlist shortlist(options_.search.k, options_.search.exhaustive);
+    search::Shortlist shortlist(options_.search.k, options_.search.exhaustive, budget(query.body).reads_widely);
     search::Verdicts verdicts(query);
     for (std::vector<dht::Key> next; !(next = shortlist.worth_reading(candidates, findings)).empty();) {
       for (const dht::Key image : next) {

@@ -10,7 +10,7 @@
 namespace mosaic::search {
 
 // So many of the likeliest descriptors are always asked.
-inline constexpr size_t kCertainDescriptors = 16;
+inline constexpr size_t kCertainDescriptors = 6;
 
 // Those that a search for twins asks, of a query with so many descriptors: from the last ordinal, which any further
 // descriptor of an image moves, to the middle one.

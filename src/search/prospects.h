@@ -18,7 +18,8 @@ struct Prospect {
   float chance = 0;
 };
 
-// One for each code, likeliest first. It compares every pair.
+// One for each code, roughly the likeliest first. The first are anchors, so stored images depend on this order, though
+// not on the chances. It compares every pair.
 std::vector<Prospect> prospects_of(std::span<const vision::Code> codes);
 
 }  // namespace mosaic::search

@@ -280,7 +280,7 @@ void weigh(std::span<const Path* const> ends, float least_share, std::vector<Wor
   for (const Path* end : ends) {
     const float weight = rough_exp(log_weight_of(*end) - most);
     all_weights += weight;
-    guesses[kept] = {end->word, weight, end->striped, end->own};
+    guesses[kept] = {end->word, weight, end->distance, end->striped, end->own};
     kept += weight >= (end->own ? 0 : least_share) ? 1 : 0;
   }
   guesses.resize(kept);

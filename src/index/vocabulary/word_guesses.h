@@ -15,6 +15,8 @@ struct WordGuess {
   Word word{};
   // One code's weights add up to 1, or less where paths were left out.
   float weight = 0;
+  // From the code to the last centre on its path.
+  uint16_t distance = 0;
   bool striped = false;
   // It is the word of `Vocabulary::quantize`, which need not be the heaviest.
   bool own = false;

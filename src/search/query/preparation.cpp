@@ -61,9 +61,9 @@ Task<std::optional<Outcome<PreparedQuery>>> prepare_query(Runtime& runtime, cons
     }
     PreparedQuery query{.image = std::move(*image)};
     const Body& body = query.image.body;
-    loan.read([&](const index::Vocabulary& vocabulary) {
-      query.plan = plan_lookups(body.codes, budget_for(body, options, words), vocabulary);
-    });
+    query.budget = budget_for(body, options, words);
+    loan.read(
+        [&](const index::Vocabulary& vocabulary) { query.plan = plan_lookups(body.codes, query.budget, vocabulary); });
     return query;
   };
   return runtime.spare_cores.compute(&runtime.clock, deadline, kUsualTime, std::move(prepare));

@@ -12,6 +12,7 @@ namespace mosaic::search {
 
 struct PreparedQuery {
   QueryImage image;
+  LookupBudget budget;
   LookupPlan plan;
 };
 

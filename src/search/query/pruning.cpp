@@ -1,7 +1,7 @@
 #include "search/query/pruning.h"
 
 #include <algorithm>
-#include <bit>
+#include <array>
 #include <boost/sort/pdqsort/pdqsort.hpp>
 #include <cmath>
 #include <utility>
@@ -19,10 +19,22 @@ constexpr size_t kBreadthWithKeypoints = 192;
 constexpr size_t kLeastShareAsked = 4;
 // Of the breadth. A descriptor's chance is only a guess, so a few that look good must not take the whole budget.
 constexpr size_t kLeastDescriptorsPercent = 75;
-// With the usual breadth that is 132 datagrams before packing. A larger vocabulary needs more for the same recall.
-constexpr size_t kDatagramsBeyondBreadth = 52;
-constexpr size_t kDatagramsForEachDoubling = 14;
+// With the usual breadth that is 128 datagrams before packing, in a network of any size. See journal/fewer-teams.md.
+constexpr size_t kDatagramsBeyondBreadth = 48;
+// Beyond this, so few datagrams often meet a heavy edit's original only once.
 constexpr size_t kLargeVocabulary = 2048;
+// For each quarter of the breadth, likeliest first: a deeper scan pays where there is most to find. Further descriptors
+// get the last.
+constexpr std::array<uint8_t, 3> kEfforts{12, 8, 6};
+constexpr uint8_t kExhaustiveEffort = 12;
+// Where no spares are sought, most lookups have a datagram to themselves, which costs more than a deep scan.
+constexpr uint8_t kDeepEffort = 16;
+// Words are small where postings are dense, and an original seldom stands out there. So a descriptor that is nearer
+// than this to its word's centre is worth that much less.
+constexpr float kRoomyDistance = 280;
+constexpr float kDistanceOfRounding = 20;
+// But a picture that is much copied or much sought draws centres to itself, and must still be asked for.
+constexpr float kCrampedDistance = 100;
 // Lookups over breadth. Borders hide originals, so it rises with each doubling of the vocabulary beyond a small one.
 constexpr double kLeastLookups = 1.1;
 constexpr double kMostLookups = 3.2;
@@ -32,14 +44,14 @@ constexpr double kSmallVocabulary = 40;
 constexpr double kSparesForEachWord = 0.5;
 constexpr size_t kMostSparesForEachLookup = 2;
 constexpr size_t kMostWordsForSpares = 8192;
-// A search for related pictures has longer answers, and reads listings too. With these it costs at most twice as much.
+// A search for related pictures ranks by its hits alone, and needs many.
 constexpr size_t kRelatedLookupsPercent = 125;
-constexpr size_t kRelatedDatagramsPercent = 180;
+constexpr size_t kRelatedDatagramsPercent = 210;
 
 // These bound the work of choosing. For each lookup of the budget, so many descriptors are weighed, and so many lookups
 // count towards the ranks of datagrams.
 constexpr double kWeighedForEachLookup = 1.5;
-constexpr size_t kContendersForEachLookup = 3;
+constexpr size_t kContendersForEachLookup = 6;
 constexpr size_t kUsualWords = 6;
 // The mean descriptor's paths are followed down to this chance, and a likelier one's further.
 constexpr float kLeastChance = 1.0F / 16;
@@ -71,6 +83,11 @@ index::WordGuesses guess_words(std::span<const Prospect> prospects, std::span<co
   return {vocabulary, codes, least_chances, index::WordGuesses::kLeastShare / widening};
 }
 
+float room_around(const index::WordGuess& heaviest) {
+  const float distance = std::clamp<float>(heaviest.distance, kCrampedDistance, kRoomyDistance);
+  return (distance + kDistanceOfRounding) / (kRoomyDistance + kDistanceOfRounding);
+}
+
 // The lookups that a search might make: those that are not certain are still spare. Weighs the words of the likeliest
 // descriptors, and goes on to others where those are repeats or stop words.
 LookupPlan list_choices(std::span<const vision::Code> codes, LookupBudget budget, const index::Vocabulary& vocabulary) {
@@ -94,9 +111,9 @@ LookupPlan list_choices(std::span<const vision::Code> codes, LookupBudget budget
     rest = rest.subspan(batch.size());
     const index::WordGuesses guesses = guess_words(batch, codes, widening_for(codes.size(), budget), vocabulary);
     for (size_t i = 0; i < batch.size(); ++i) {
-      // Chances rank descriptors well but differ too much, which would spend lookups on the best ones' faintest words.
-      const auto lookup_of = [&prospect = batch[i]](const index::WordGuess& guess, Role role) {
-        return PlannedLookup{guess.word, std::sqrt(prospect.chance) * guess.weight, prospect.position, role};
+      const float chance = batch[i].chance * (budget.prefers_room ? room_around(guesses.of(i).front()) : 1);
+      const auto lookup_of = [chance, position = batch[i].position](const index::WordGuess& guess, Role role) {
+        return PlannedLookup{guess.word, chance * guess.weight, position, role};
       };
       const index::WordGuess& own = *std::ranges::find(guesses.of(i), true, &index::WordGuess::own);
       const bool is_certain = certain.size() < most_certain;
@@ -166,27 +183,35 @@ std::vector<bool> spend(LookupBudget budget, size_t codes, LookupPlan& choices) 
 
 }  // namespace
 
-size_t breadth_of(const Body& query, const SearchOptions& options) {
-  return options.max_words.value_or(
-      std::max(query.keypoints.empty() ? kBreadth : kBreadthWithKeypoints, query.codes.size() / kLeastShareAsked));
+uint8_t LookupBudget::effort_at(size_t place, size_t chosen) const {
+  if (is_deep || exhaustive) {
+    return is_deep ? kDeepEffort : kExhaustiveEffort;
+  }
+  return kEfforts[std::min(4 * place / std::min(chosen, breadth), kEfforts.size() - 1)];
 }
 
 LookupBudget budget_for(const Body& query, const SearchOptions& options, size_t vocabulary_words) {
-  const size_t breadth = breadth_of(query, options);
+  const size_t breadth = options.max_words.value_or(
+      std::max(query.keypoints.empty() ? kBreadth : kBreadthWithKeypoints, query.codes.size() / kLeastShareAsked));
   const double doublings = std::log2(static_cast<double>(vocabulary_words) / kSmallVocabulary);
   const double ratio = std::clamp(kLeastLookups + (kLookupsForEachDoubling * doublings), kLeastLookups, kMostLookups);
   const auto lookups = static_cast<size_t>(ratio * static_cast<double>(breadth));
+  const bool is_deep = vocabulary_words > kMostWordsForSpares;
   if (options.exhaustive) {
-    return {.lookups = query.codes.size() + (2 * lookups), .exhaustive = true};
+    return {.breadth = breadth, .lookups = query.codes.size() + (2 * lookups), .is_deep = is_deep, .exhaustive = true};
   }
-  const size_t datagrams = breadth + kDatagramsBeyondBreadth +
-                           (kDatagramsForEachDoubling * std::bit_width(vocabulary_words / kLargeVocabulary));
-  LookupBudget budget{.lookups = lookups,
+  const size_t datagrams = breadth + kDatagramsBeyondBreadth;
+  const bool is_large = vocabulary_words > kLargeVocabulary;
+  LookupBudget budget{.breadth = breadth,
+                      .lookups = lookups,
                       .least_descriptors = breadth * kLeastDescriptorsPercent / 100,
-                      .descriptors = options.max_words};
+                      .descriptors = options.max_words,
+                      .is_deep = is_deep,
+                      .prefers_room = is_large,
+                      .reads_widely = is_large};
   if (datagrams < vocabulary_words) {
     budget.datagrams = datagrams;
-    if (vocabulary_words <= kMostWordsForSpares) {
+    if (!is_deep) {
       budget.spares = std::min(static_cast<size_t>(kSparesForEachWord * static_cast<double>(vocabulary_words)),
                                kMostSparesForEachLookup * lookups);
     }

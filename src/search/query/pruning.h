@@ -21,6 +21,11 @@ namespace mosaic::search {
 
 // The lookups of certain descriptors and of `least_descriptors` are made even beyond its limits.
 struct LookupBudget {
+  // Of the descriptor at this place among so many chosen ones.
+  uint8_t effort_at(size_t place, size_t chosen) const;
+
+  // About how many descriptors a search of a small vocabulary looks up. All else grows with it.
+  size_t breadth = 1;
   size_t lookups = 0;
   // So many descriptors get a lookup, however little they promise.
   size_t least_descriptors = 0;
@@ -30,12 +35,15 @@ struct LookupBudget {
   std::optional<size_t> datagrams;
   // Further lookups of the chosen descriptors, which may go where datagrams have room.
   size_t spares = 0;
+  // With these a search makes up for asking few of very many words. Holders scan more cells for each lookup,
+  // descriptors from dense places count for less, and more weak candidates are read.
+  bool is_deep = false;
+  bool prefers_room = false;
+  bool reads_widely = false;
   // Every descriptor is certain, repeats and stop words too.
   bool exhaustive = false;
 };
 
-// About how many descriptors a search of a small vocabulary looks up. Every budget grows with it.
-size_t breadth_of(const Body& query, const SearchOptions& options);
 LookupBudget budget_for(const Body& query, const SearchOptions& options, size_t vocabulary_words);
 
 // The descriptors and words likeliest to find an original from its edited copy. Only certain lookups are of repeats,

@@ -1,7 +1,6 @@
 #include "search/query/search_run.h"
 
 #include <algorithm>
-#include <array>
 #include <functional>
 #include <iterator>
 #include <numeric>
@@ -17,10 +16,6 @@ namespace {
 // A round may take this share of the time left, so that a silent holder leaves time to read records.
 constexpr int kRoundSharePercent = 70;
 
-// For each quarter of a search's breadth, likeliest first: a deeper scan pays where there is most to find. Further
-// descriptors get the last.
-constexpr std::array<uint8_t, 3> kEfforts{12, 8, 6};
-constexpr uint8_t kExhaustiveEffort = 12;
 // Of a record with the query, for a few hundred descriptors each.
 constexpr Duration kComparisonTime = 100us;
 constexpr float kLeastChanceOfRoll = 0.15F;
@@ -39,16 +34,15 @@ SearchRun::SearchRun(Runtime& runtime, dht::Reads& reads, index::Index& index, P
       proof_(proof),
       index_(index),
       shared_query_(std::make_shared<QueryImage>(std::move(query.image))),
-      options_(options) {
+      options_(options),
+      shortlist_(options.k, options.exhaustive, query.budget.reads_widely) {
   std::vector<PlacedDescriptor> chosen = descriptors_of(query.plan);
   findings_.reserve(chosen.size());
   asked_.reserve(chosen.size());
-  const size_t breadth = std::min(chosen.size(), breadth_of(query_.body, options_));
   for (PlacedDescriptor& descriptor : chosen) {
-    const uint8_t effort = kEfforts[std::min(4 * asked_.size() / breadth, kEfforts.size() - 1)];
     findings_.push_back({.descriptor = descriptor.position, .wanted_hits = kFirstHits});
     asked_.push_back(
-        {.words = std::move(descriptor.words), .effort = options_.exhaustive ? kExhaustiveEffort : effort});
+        {.words = std::move(descriptor.words), .effort = query.budget.effort_at(asked_.size(), chosen.size())});
   }
   if (options_.related) {
     neighbourhoods_.emplace(query_.body.codes.size(), index_.vocabulary().rough_word_count());

@@ -144,7 +144,7 @@ class SearchRun {
   std::optional<Neighbourhoods> neighbourhoods_;
   // Nothing if hits have come since they were counted.
   std::optional<std::vector<Candidate>> candidates_;
-  Shortlist shortlist_{options_.k, options_.exhaustive};
+  Shortlist shortlist_;
   // Only if the first round shows the need.
   std::optional<TwinSearch> twins_;
   std::map<dht::Key, dht::Version> cleaned_at_;

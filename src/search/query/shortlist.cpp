@@ -28,6 +28,8 @@ constexpr float kMostChanceVotes = 0.3F;
 constexpr float kLikelyOverChance = 2.2F;
 constexpr float kPossibleOverChance = 1.2F;
 constexpr size_t kWeakPlaces = 2;
+// For a search that reads widely and has no sure candidate, whatever votes chance gives.
+constexpr size_t kWideWeakPlaces = 4;
 constexpr size_t kExhaustiveWeakPlaces = 8;
 // Each weak candidate that proves to be a copy earns this many more a reading.
 constexpr size_t kPlacesPerWeakCopy = 8;
@@ -141,6 +143,10 @@ Shortlist::Reach Shortlist::reach(std::span<const Candidate> candidates, std::sp
     reach.places += kPlacesAmongManyCopies - std::min(kPlacesAmongManyCopies, kPlacesPerMiss * count(Standing::unlike));
   } else if (exhaustive_) {
     reach.places += kExhaustiveWeakPlaces;
+  } else if (reads_widely_ && !copies_may_abound && !has_likely &&
+             (candidates.empty() || candidates.front().votes < kSureVotes)) {
+    reach.least_votes = kPossibleVotes;
+    reach.places += kWideWeakPlaces;
   } else if (copies_may_abound || !has_likely) {
     reach.places += kWeakPlaces;
   }

@@ -20,7 +20,9 @@ class Shortlist {
   // Keys are hashes, so hardly ever do more of so many fall in one slice than its answer holds.
   static constexpr size_t kWidestHits = storage::kMaxHits * storage::kSlices * 3 / 4;
 
-  Shortlist(size_t wanted_results, bool exhaustive) : wanted_results_(wanted_results), exhaustive_(exhaustive) {}
+  // For `reads_widely` see LookupBudget.
+  Shortlist(size_t wanted_results, bool exhaustive, bool reads_widely = false)
+      : wanted_results_(wanted_results), exhaustive_(exhaustive), reads_widely_(reads_widely) {}
 
   size_t wanted_results() const { return wanted_results_; }
   bool is_exhaustive() const { return exhaustive_; }
@@ -97,6 +99,7 @@ class Shortlist {
 
   size_t wanted_results_;
   bool exhaustive_;
+  bool reads_widely_;
   boost::unordered_flat_map<dht::Key, Image, std::hash<dht::Key>> images_;
   size_t obvious_ = 0;
 };

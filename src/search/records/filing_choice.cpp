@@ -13,7 +13,7 @@ namespace {
 // It leaves about eight of a code's paths to follow.
 constexpr float kLeastChance = 0.04F;
 // A changed descriptor shifts the prospects of its kindred, so a copy's likeliest are not quite the original's.
-constexpr size_t kLikeliestAnchored = kCertainDescriptors + (kCertainDescriptors / 2);
+constexpr size_t kLikeliestAnchored = 2 * kCertainDescriptors;
 
 // A changed descriptor moves each of the others by at most one place.
 std::vector<bool> asked_by_twins(size_t descriptors) {

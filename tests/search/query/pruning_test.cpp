@@ -86,11 +86,49 @@ TEST_F(PruningTest, LookupsGrowWithTheVocabularyUpToALimit) {
   EXPECT_EQ(budget_for(query, {}, 4096).lookups, budget_for(query, {}, 25'000'000).lookups);
 }
 
-TEST_F(PruningTest, DatagramsGrowOnlySlowlyWithTheVocabulary) {
+TEST_F(PruningTest, DatagramsDoNotGrowWithTheVocabulary) {
   EXPECT_FALSE(budget_for(query, {}, 100).datagrams);
-  EXPECT_EQ(budget_for(query, {}, 1000).datagrams, 132);
-  EXPECT_EQ(budget_for(query, {}, 30'000).datagrams, 188);
+  EXPECT_EQ(budget_for(query, {}, 1000).datagrams, 128);
+  EXPECT_EQ(budget_for(query, {}, 30'000).datagrams, 128);
   EXPECT_FALSE(budget_for(query, {.exhaustive = true}, 40'000).datagrams);
+}
+
+TEST_F(PruningTest, OnlyALargeVocabularyPaysForDeepScansAndWideReading) {
+  const LookupBudget small = budget_for(query, {}, 40);
+  EXPECT_EQ(small.effort_at(0, 88), 12);
+  EXPECT_EQ(small.effort_at(87, 88), 6);
+  EXPECT_FALSE(small.reads_widely);
+  const LookupBudget large = budget_for(query, {}, 30'000);
+  EXPECT_EQ(large.effort_at(109, 110), 16);
+  EXPECT_TRUE(large.reads_widely);
+  EXPECT_GE(budget_for(query, {.exhaustive = true}, 30'000).effort_at(299, 300), large.effort_at(0, 110));
+}
+
+TEST_F(PruningTest, PrefersDescriptorsWhoseWordsAreRoomy) {
+  query.codes.resize(60);
+  std::vector<vision::Code> centres = query.codes;
+  for (vision::Code& centre : std::span(centres).subspan(30)) {
+    std::ranges::for_each(centre, [](uint8_t& levels) { levels ^= 0x21U; });
+  }
+  split(index::kFirstWord, centres);
+  const auto cramped = [&](bool prefers_room) {
+    const std::vector<PlacedDescriptor> chosen = choose({.lookups = 30, .prefers_room = prefers_room});
+    return std::ranges::count_if(chosen, [](const PlacedDescriptor& one) { return one.position < 30; });
+  };
+  EXPECT_LT(cramped(true), cramped(false) * 2 / 3);
+}
+
+TEST_F(PruningTest, APartThatHasDrawnCentresToItselfIsStillAsked) {
+  std::vector<vision::Code> centres = vision::codes_of(vision::made_up_descriptors(8, random));
+  centres.insert(centres.end(), query.codes.begin(), query.codes.begin() + 30);
+  const Plan plan = split(index::kFirstWord, centres);
+  for (size_t i = 0; i < 8; ++i) {
+    grow(plan.successor(i), 3);
+  }
+  for (const size_t words : {40, 30'000}) {
+    const auto is_of_part = [](const PlacedDescriptor& one) { return one.position < 30; };
+    EXPECT_GE(std::ranges::count_if(choose(budget_for(query, {}, words)), is_of_part), 6) << words;
+  }
 }
 
 TEST_F(PruningTest, ALimitOnDatagramsIsSpentAndSharedAmongDescriptors) {
@@ -222,8 +260,8 @@ TEST_F(PruningTest, UneditedDescriptorsAreAskedInTheirOwnWords) {
   const auto asks_own = [&](const PlacedDescriptor& one) { return asks(one, query.codes[one.position]); };
   EXPECT_EQ(std::ranges::count_if(choose({.lookups = 300, .exhaustive = true}), asks_own), 300);
   for (const std::vector<vision::Code> all = query.codes; const size_t first : {0, 50, 100, 150, 200, 250}) {
-    query.codes.assign(all.begin() + first, all.begin() + first + 16);
-    EXPECT_EQ(std::ranges::count_if(choose({.lookups = 16}), asks_own), 16);
+    query.codes.assign(all.begin() + first, all.begin() + first + kCertainDescriptors);
+    EXPECT_EQ(std::ranges::count_if(choose({.lookups = kCertainDescriptors}), asks_own), kCertainDescriptors);
   }
 }
 
@@ -245,7 +283,7 @@ TEST_F(PruningTest, AsksStopWordsOnlyWhenLittleElseIsLeft) {
   stripe(0, 40);
   EXPECT_EQ(chosen_below(40, 30), 0);
   stripe(40, 60);
-  EXPECT_EQ(choose({.lookups = 30}).size(), 16);
+  EXPECT_EQ(choose({.lookups = 30}).size(), kCertainDescriptors);
   EXPECT_EQ(choose({.lookups = 60, .exhaustive = true}).size(), 60);
 }
 
@@ -278,7 +316,7 @@ TEST_F(PruningTest, AWordWhoseStripesHaveSplitIsNoStopWord) {
 
 TEST_F(PruningTest, ARepeatedTextureDoesNotUseUpTheBudget) {
   std::fill_n(query.codes.begin(), 200, query.codes[choose({.lookups = 1})[0].position]);
-  EXPECT_LE(chosen_below(200, 80), 16);
+  EXPECT_LE(chosen_below(200, 80), kCertainDescriptors);
   EXPECT_EQ(choose({.lookups = 80}).size(), 80);
 }
 

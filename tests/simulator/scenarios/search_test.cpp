@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "search/query/pruning.h"
+#include "search/query/votes.h"
 #include "tests/simulator/simulation.h"
 #include "tests/vision/made_up_descriptors.h"
 
@@ -408,9 +409,14 @@ TEST_F(Searching, LeftoverPostingsHideNoLiveCopyAndAreErased) {
   const auto postings = [&] { return node().store().totals().postings; };
   const uint64_t before = postings();
 
-  EXPECT_EQ(ids_for(original), std::vector{live});
+  const SearchAnswer answer = *ask(original);
+  EXPECT_FALSE(answer.partial());
+  ASSERT_EQ(answer.results.size(), 1);
+  EXPECT_EQ(answer.results[0].record.id, live);
   simulation.run_for(5s);
-  EXPECT_LT(postings(), before - 300);
+  // Leftovers fill every descriptor's hits, and all of those go.
+  ASSERT_GE(answer.words.answered, 60);
+  EXPECT_LE(postings(), before - (uint64_t{search::kFirstHits} * answer.words.answered));
 }
 
 TEST_F(Searching, ARegionPicksOneOfTwoPicturesSideBySide) {
