@@ -13,3 +13,6 @@ target_link_libraries(stress_tests PRIVATE mosaic_stress GTest::gtest_main)
 enable_testing()
 # Each row takes up to minutes on one core, so they start first.
 gtest_discover_tests(stress_tests TEST_PREFIX stress_ DISCOVERY_MODE PRE_TEST PROPERTIES COST 100)
+
+add_executable(slow_holders bench/slow_holders.cpp)
+target_link_libraries(slow_holders PRIVATE mosaic_stress)

@@ -99,6 +99,10 @@ void Callee::on_receipt(Exchange& exchange, const Frame& receipt, std::string_vi
 void Callee::dispatch(Exchange& exchange, const Frame& frame, Time arrived) {
   ++channel_.counters().received[index_of(exchange.priority)].messages;
   exchange.expires = arrived + Duration(frame.wait);
+  if (Rider* rider = channel_.rider(); rider != nullptr && frame.patient == 0) {
+    rider->note_wait(runtime_.network.waited() + queue_.backlog(Priority::search) +
+                     channel_.upload_limit().backlog(Priority::search));
+  }
   const ExchangeId id = exchange.id;
   RequestQueue::Item item{.method = frame.method,
                           .request = {.from = exchange.contact(),

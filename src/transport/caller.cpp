@@ -168,6 +168,9 @@ void Caller::note_progress(Call& call, bool was_only_late) {
   if (call.is_pursued()) {
     meter_.line().add_delivery(was_resent && !was_only_late);
   }
+  if (was_resent && !was_only_late && channel_.rider() != nullptr) {
+    channel_.rider()->note_loss(call.to.address);
+  }
   if (was_resent && !meter_.is_congested()) {
     // Lateness must never earn more resends than it has cost.
     was_only_late ? retries_.earn(1) : retries_.note_rescue();
@@ -196,6 +199,9 @@ void Caller::receive(Contact from, const Frame& frame, std::string_view payload)
     // Later classes wait for an upload limit on purpose.
     if (call.method.priority <= Priority::search && held < kLongestExactHold) {
       meter_.add_round_trip(call.to.address, round_trip, call.method.priority == Priority::control);
+    }
+    if (channel_.rider() != nullptr && call.method.priority == Priority::control) {
+      channel_.rider()->note_round_trip(call.to.address, round_trip);
     }
   }
   if (frame.kind == FrameKind::reply) {

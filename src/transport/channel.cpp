@@ -126,11 +126,17 @@ void Channel::add_to_batch(Incarnation to, uint64_t sequence, Frame frame, std::
   frame.sent_at = shared_clock_.now();
   const size_t start = batch_.size();
   const Envelope envelope{.sender = self_.incarnation, .receiver = to, .sequence = sequence};
+  frame.papers = keyring_ != nullptr ? sample_of(keyring_->digest(), frame.call) : 0;
+  head_.resize(sizeof frame);
+  if (rider_ != nullptr && !upload_limit_.applies_to(frame)) {
+    rider_->board(std::min(kFragmentBytes - payload.size(), Rider::kMostBytes), head_);
+  }
+  frame.rider_bytes = head_.size() - sizeof frame;
+  head_.replace(0, sizeof frame, bytes_of(frame));
   if (keyring_ != nullptr) {
-    frame.papers = sample_of(keyring_->digest(), frame.call);
-    keyring_->seal(envelope, bytes_of(frame), payload, batch_);
+    keyring_->seal(envelope, head_, payload, batch_);
   } else {
-    cipher_.seal(envelope, bytes_of(frame), payload, batch_);
+    cipher_.seal(envelope, head_, payload, batch_);
   }
   if (frame.patient != 0) {
     batch_[start] = static_cast<char>(patient_mark(batch_.size() - start));
@@ -138,7 +144,7 @@ void Channel::add_to_batch(Incarnation to, uint64_t sequence, Frame frame, std::
   Traffic& sent = counters_.sent[index_of(frame.priority)];
   ++sent.datagrams;
   ++counters_.datagrams_by_method[frame.method];
-  sent.bytes += Cipher::kOverheadBytes + sizeof frame + payload.size();
+  sent.bytes += batch_.size() - start;
 }
 
 void Channel::flush(Address to) {
@@ -154,6 +160,7 @@ void Channel::receive(Address source, std::string_view datagram) {
   }
   ByteReader reader(opened ? opened->text : std::string_view());
   auto frame = reader.read<Frame>();
+  const std::string_view rider = reader.take(frame.rider_bytes);
   const bool is_from_guest = opened && is_guest(opened->envelope.sender);
   if (!reader.ok() || is_patient(datagram) != (frame.patient != 0) || !well_formed(frame, reader.rest()) ||
       (is_from_guest && !is_from_caller(frame) && frame.kind != FrameKind::caller_lineage)) {
@@ -201,6 +208,9 @@ void Channel::receive(Address source, std::string_view datagram) {
   if (frame.ends_burst != 0 && frame.kind != FrameKind::hello) {
     tell_meter(from, frame);
   }
+  if (rider_ != nullptr && !rider.empty() && !is_from_guest && frame.kind != FrameKind::hello) {
+    rider_->alight(from.address, rider, frame.kind == FrameKind::request ? std::optional(age_of(frame)) : std::nullopt);
+  }
   Traffic& received = counters_.received[index_of(frame.priority)];
   ++received.datagrams;
   received.bytes += datagram.size();
@@ -215,7 +225,7 @@ void Channel::tell_meter(Contact from, const Frame& frame) {
   if (!is_guest(from.incarnation)) {
     // Nobody follows a guest's time, so it may be ahead for good.
     if (!is_guest(self_.incarnation)) {
-      meter_.add_age(from.address, shared_clock_.age_of(frame.sent_at) - runtime_.network.waited());
+      meter_.add_age(from.address, age_of(frame));
     }
     meter_.line().add_reach(from.address, queue_of(frame.reach));
     meter_.pressure().hear_level(from.address, frame.level / kCodesInAStep);

@@ -7,6 +7,7 @@
 #include "transport/frame.h"
 #include "transport/keyring.h"
 #include "transport/lineage_check.h"
+#include "transport/rider.h"
 #include "transport/routes.h"
 #include "transport/sessions.h"
 #include "transport/shared_clock.h"
@@ -40,6 +41,9 @@ class Channel {
   void check_lineage(LineageCheck* check) { lineage_ = check; }
   void check_versions(Versions* versions) { versions_ = versions; }
   void check_levels(LevelCheck* check) { levels_ = check; }
+  void set_rider(Rider* rider) { rider_ = rider; }
+  // Null if there is none.
+  Rider* rider() const { return rider_; }
   std::optional<std::string> version_mismatch() const;
   void ask_for_version(Address silent);
 
@@ -54,6 +58,7 @@ class Channel {
   void flush(Address to);
   void receive(Address source, std::string_view datagram);
   bool accept(const Envelope& envelope, const Frame& frame, std::string_view payload);
+  Duration age_of(const Frame& frame) const { return shared_clock_.age_of(frame.sent_at) - runtime_.network.waited(); }
   void tell_meter(Contact from, const Frame& frame);
   void send_hello(Incarnation to, const Frame& refused);
   uint32_t lineage_digest() const { return lineage_ != nullptr ? lineage_->digest() : 0; }
@@ -71,12 +76,15 @@ class Channel {
   LineageCheck* lineage_ = nullptr;
   LevelCheck* levels_ = nullptr;
   Versions* versions_ = nullptr;
+  Rider* rider_ = nullptr;
   Cipher cipher_;
   Sessions sessions_;
   Routes routes_;
   UploadLimit upload_limit_;
   Counters counters_;
   std::string batch_;
+  // A frame and its rider. Kept for its capacity.
+  std::string head_;
   Time next_size_warning_{};
 };
 

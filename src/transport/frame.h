@@ -71,7 +71,8 @@ struct Frame {
   uint8_t level = 0;
   // The sender's `LineQueue::own_reach`, as `queue_code` gives it.
   uint8_t reach = 0;
-  uint8_t unused = 0;
+  // What the `Rider` has put between this and the payload.
+  uint8_t rider_bytes = 0;
 
   Address sender() const { return {.host = host, .port = port}; }
 };

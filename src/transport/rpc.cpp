@@ -70,6 +70,8 @@ void Rpc::check_versions(Versions* versions) { parts_->channel.check_versions(ve
 
 void Rpc::check_levels(LevelCheck* check) { parts_->channel.check_levels(check); }
 
+void Rpc::set_rider(Rider* rider) { parts_->channel.set_rider(rider); }
+
 std::optional<std::string> Rpc::version_mismatch() const { return parts_->channel.version_mismatch(); }
 
 void Rpc::serve(Method method, std::function<void(Request)> handler) {
@@ -109,6 +111,9 @@ void Rpc::note_search(Duration took) { parts_->meter.add_search(took); }
 
 void Rpc::note_call_from(Address caller, Duration round_trip) {
   parts_->meter.add_round_trip(caller, round_trip, true);
+  if (Rider* rider = parts_->channel.rider()) {
+    rider->note_round_trip(caller, round_trip);
+  }
 }
 
 void Rpc::set_machines(Machines machines) { parts_->meter.set_machines(std::move(machines)); }

@@ -21,6 +21,7 @@ namespace mosaic::transport {
 
 class Caller;
 class Keyring;
+class Rider;
 class Versions;
 
 class Rpc {
@@ -60,6 +61,8 @@ class Rpc {
   void check_levels(LevelCheck* check);
   // From then on, peers that leave control calls unanswered are asked for their version. It must outlive this.
   void check_versions(Versions* versions);
+  // Null for none. It must live until it is replaced, or until this is destroyed.
+  void set_rider(Rider* rider);
   // See Versions::mismatch and LevelCheck::mismatch.
   std::optional<std::string> version_mismatch() const;
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "dht/directory/directory.h"
+#include "dht/directory/grade_book.h"
 #include "dht/entry_wire.h"
 #include "dht/gossip/fact_store.h"
 #include "dht/reads/read_server.h"
@@ -44,10 +45,12 @@ void print_datagram() {
                     .stamp = 10,
                     .wait = 11,
                     .lineage = 12,
-                    .levels = {.open = 13, .lowest = 14, .highest = 15}};
+                    .levels = {.open = 13, .lowest = 14, .highest = 15},
+                    .rider_bytes = 3};
   std::string datagram;
   Cipher({1}).seal({Incarnation{2}, Incarnation{3}, 4}, bytes_of(frame), "payload", datagram);
   print("datagram", datagram);
+  print("grade", bytes_of(dht::GradeBook::Grade::of(dht::Subject{1}, 20ms, 3s)));
   print("fragment-size", bytes_of(uint16_t{kFragmentBytes}));
 }
 

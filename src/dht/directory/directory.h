@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "dht/directory/address_book.h"
+#include "dht/directory/grades.h"
 #include "dht/directory/live_routes.h"
 #include "dht/directory/route_table.h"
 
@@ -94,6 +95,7 @@ class Directory {
   // For readers that cannot afford the copies that `route` makes.
   const PeerTable& peers() const { return peers_; }
   const RouteTable& routes() const { return routes_; }
+  const Grades& grades() const { return grades_; }
 
  private:
   // Gossip then has a budget, which the suspensions of one partition would use up for minutes.
@@ -106,6 +108,7 @@ class Directory {
   RouteTable routes_;
   LiveRoutes live_routes_{clock_, routes_};
   AddressBook addresses_;
+  Grades grades_{clock_, rpc_, peers_};
   // When each range's route was last asked for, if that was lately.
   std::map<Range, Time> searched_;
   std::set<PeerId> shunned_;

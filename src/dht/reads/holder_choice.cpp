@@ -59,7 +59,7 @@ void HolderChoice::choose(std::span<Wish> wishes) {
   const PeerId self = directory_.self().id;
   // In a loop of their own, these waits for memory overlap.
   for (Candidate& candidate : candidates_) {
-    candidate.expected += candidate.info.id == self ? 0us : latency_.expected(candidate.info);
+    candidate.expected += candidate.info.id == self ? 0us : latency_.expected(candidate.info) + lag_of(candidate.info);
   }
   for (Group& group : groups_) {
     keep_quickest(group);
@@ -109,6 +109,12 @@ uint32_t HolderChoice::candidate_for(PeerId id) {
     }
   }
   return slot;
+}
+
+// Readers that all took a grade at its word would move between two slow holders as a herd.
+Duration HolderChoice::lag_of(const PeerInfo& holder) {
+  const Duration lag = directory_.grades().lag_of(holder);
+  return lag > 0us ? random_.jitter(lag) : 0us;
 }
 
 void HolderChoice::list_options(Group& group) {

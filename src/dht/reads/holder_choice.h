@@ -64,6 +64,7 @@ class HolderChoice {
 
   uint32_t group_for(const RouteRow& route, uint64_t tried);
   uint32_t candidate_for(PeerId id);
+  Duration lag_of(const PeerInfo& holder);
   void list_options(Group& group);
   void keep_quickest(Group& group);
   std::span<const Option> options(const Group& group) const;

@@ -7,10 +7,7 @@
 namespace mosaic::dht {
 namespace {
 
-// How far one sample can move a quantile, as a share of its value.
-constexpr double kStep = 0.1;
 constexpr double kTailQuantile = 0.97;
-constexpr Duration kShortestQuantile = 50us;
 constexpr Duration kNearGuess = 2ms;
 constexpr Duration kFarGuess = 100ms;
 // A peer that has our label and yet is this far away is classed with others at its distance, to within a factor of two.
@@ -31,13 +28,6 @@ constexpr float kLeastHeededShare = 0.25;
 constexpr float kMostHeededShare = 0.5;
 
 }  // namespace
-
-RunningQuantile::RunningQuantile(double quantile, Duration guess)
-    : quantile_(quantile), micros_(static_cast<double>(std::max(guess, kShortestQuantile).count())) {}
-
-void RunningQuantile::add(Duration sample) {
-  micros_ *= 1 + (kStep * (std::max(sample, kShortestQuantile) > value() ? quantile_ : quantile_ - 1));
-}
 
 LatencyModel::RegionId LatencyModel::region_id(const PeerInfo& peer) const {
   const Duration round_trip = peer.area != self_.area ? 0us : rpc_.round_trip(peer.address).value_or(0us);

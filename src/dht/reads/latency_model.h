@@ -7,21 +7,10 @@
 #include <vector>
 
 #include "dht/peer_info.h"
+#include "dht/running_quantile.h"
 #include "runtime/clock.h"
 
 namespace mosaic::dht {
-
-// Follows a quantile of a stream of delays, in constant space.
-class RunningQuantile {
- public:
-  RunningQuantile(double quantile, Duration guess);
-  void add(Duration sample);
-  Duration value() const { return Duration(static_cast<int64_t>(micros_)); }
-
- private:
-  double quantile_;
-  double micros_;
-};
 
 // What this peer has learned about how quickly others answer reads. In a large network it seldom asks the same peer
 // twice, so most is learned for regions and machines, and only the exceptions for single peers.

@@ -23,6 +23,7 @@ constexpr Duration kLeastCallTimeout = 1s;
 constexpr int kPatiencesInCallTimeout = 8;
 // A round trip passes two queues, and some are twice as long as the middling one.
 constexpr int kQueuesBeforeHedge = 4;
+constexpr int kOwnLagsBeforeHedge = 2;
 // A peer that is wrongly listed as gone denies it sooner.
 constexpr Duration kSurelyGoneAfter = 5s;
 constexpr Duration kLateInAFlood = 700ms;
@@ -45,8 +46,11 @@ ReadContext::ReadContext(Runtime& runtime, transport::Rpc& rpc, Directory& direc
 
 // The learned tail follows a rising load too slowly, and a hedge cannot help when all queues are long.
 Duration ReadContext::patience(const PeerInfo& holder) {
-  return std::max(latency.patience(holder), kQueuesBeforeHedge * rpc.congestion());
+  return std::max(latency.patience(holder), kQueuesBeforeHedge * rpc.congestion()) + for_own_lag();
 }
+
+// No other holder's reply would get here sooner.
+Duration ReadContext::for_own_lag() const { return kOwnLagsBeforeHedge * directory.grades().lag_of(directory.self()); }
 
 bool ReadContext::can_afford_haste() const {
   return !rpc.is_congested() && rpc.retries().balance() > transport::RetryAccount::kMostSaved / 4;
@@ -210,8 +214,7 @@ void ReadRun::on_timer() {
 
 void ReadRun::move_on(uint32_t index) {
   Attempt& attempt = attempts_[index];
-  const bool is_rare = !volleys_.empty() && (!attempt.volley || volleys_[*attempt.volley].is_mostly_answered());
-  if (attempt.volley && is_rare && on_late_ && context_.can_afford_haste()) {
+  if (attempt.volley && volleys_[*attempt.volley].is_mostly_answered() && on_late_ && context_.can_afford_haste()) {
     std::exchange(on_late_, nullptr)();
   }
   attempt.due = Time::max();
@@ -226,7 +229,7 @@ void ReadRun::move_on(uint32_t index) {
         if (!read.is_hedged && (late_.empty() || late_.back() != index)) {
           late_.push_back(index);
         }
-        read.goes_twice = !std::exchange(read.is_hedged, true) && is_rare && context_.can_afford_haste();
+        read.is_hedged = true;
         read.note_failure(false);
       }
       enqueue(place);
@@ -331,11 +334,6 @@ void ReadRun::dispatch() {
   if (stopwatch_.note("sent")) {
     timed_reads_ = reads_.size();
   }
-  for (const uint32_t read : batch) {
-    if (std::exchange(reads_[read].goes_twice, false) && attempts_[reads_[read].attempt].holder) {
-      enqueue(read);
-    }
-  }
   // Last, so that the other holders work meanwhile.
   for (uint32_t attempt = first_new; attempt < attempts_.size(); ++attempt) {
     if (const auto& holder = attempts_[attempt].holder; holder && holder->id == context_.directory.self().id) {
@@ -370,10 +368,7 @@ void ReadRun::repeat_late_attempts(std::vector<uint32_t>& to_send) {
                            .first = static_cast<uint32_t>(attempted_.size()),
                            .count = static_cast<uint32_t>(gone_far.size()),
                            .is_paid = true});
-      for (const uint32_t read : gone_far) {
-        attempted_.push_back(read);
-        reads_[read].goes_twice = false;
-      }
+      attempted_.insert(attempted_.end(), gone_far.begin(), gone_far.end());
     }
   }
 }
@@ -483,8 +478,9 @@ void ReadRun::send_all(std::span<const uint32_t> attempts) {
       send(attempt, patience, is_volley);
     }
     if (is_volley) {
-      volleys_.emplace_back(alike.size(), patience, context_.can_afford_haste() ? LatencyModel::kLeastMargin : patience,
-                            context_.clock.now());
+      const Duration grace =
+          context_.can_afford_haste() ? LatencyModel::kLeastMargin + context_.for_own_lag() : patience;
+      volleys_.emplace_back(alike.size(), patience, grace, context_.clock.now());
     }
   }
 }

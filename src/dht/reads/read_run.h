@@ -26,6 +26,8 @@ struct ReadContext {
 
   // After how long a message to the holder is hedged.
   Duration patience(const PeerInfo& holder);
+  // The part of that which is owed to this peer's own slowness.
+  Duration for_own_lag() const;
   // Whether to spend messages on saving a little time.
   bool can_afford_haste() const;
 
@@ -71,8 +73,6 @@ class ReadRun : public std::enable_shared_from_this<ReadRun> {
     bool ended = false;
     // A holder that it went to was late.
     bool is_hedged = false;
-    // Of a wide search's hedges, some would meet another slow holder, so the first goes to two.
-    bool goes_twice = false;
     bool was_declined = false;
     // The odds at which its next message is paid for. Nothing for a first try, or one that follows news.
     std::optional<Odds> odds{};

@@ -1,0 +1,78 @@
+# Knowing the slow holders before asking them
+
+## The problem, and how we knew
+
+On [24 machines](twenty-four-machines.md), the last lookup of half of the searches had first gone to the same three starved machines. Those still got two thirds of the others' lookups, and 13 to 28% of the read messages were hedges.
+At full size a tenth of the machines was last in 62% of the searches, each of which sent 51 hedges, and which machines were starved changed within a minute. Among 120 peers, a slow quarter doubled or tripled the median.
+
+Each asker learned alone. It avoided a late holder for 20 ms to 5 s, searches once in 12 s, and meets a given holder once in two hours. Its [share of stragglers for each machine](slowest-searches.md) takes minutes to learn, and nothing where each peer is its own machine.
+
+The aims: hedges under 5% of the read messages, a p99 within 1.5 times the calm one with a quarter of the peers slow, no new datagram, and no herd that buries the quick holders.
+
+## How the word spreads
+
+[A model](experiments/grade_spread.cpp) has the real book of grades, but no transport. A machine knows of its own slowness at once there. Searches ask 110 peers, at the full load.
+Each figure is the share of the slow holders that an asker knows when it chooses, from one run.
+
+| design | 60,000 peers on 256 machines | 6,000 on 24 | 6,000 volunteers, slow for 30 minutes | the same, for 1 minute |
+| --- | --- | --- | --- | --- |
+| the asker's own replies, at their best: one tells the truth | 53% | 93% | 44% | 12% |
+| every datagram also tells its sender's grade | 78% | 99.5% | 72% | 22% |
+| **every datagram passes on eight grades of anyone** | **98.6%** | **99.4%** | **99.9%** | 77% |
+| the same, at a twentieth of the load | 90% | | 97.5% | |
+
+An eighth of the machines was slow, for a minute each, and a quarter of the volunteers. In the last column 15% of the quick ones were still taken for slow, and elsewhere under 1.5%. We did not model 60,000 volunteers. They make as many grades a second, ten times as seldom each.
+
+A search is an ideal carrier: it pushes to a hundred strangers and pulls from them. So the word needs no datagram of its own, and travels fastest under load, when it matters most.
+
+| not built | why, by arithmetic |
+| --- | --- |
+| a grade in each peer's gossiped fact | 7,500 peers that change twice in a minute are 250 facts a second, which is a link's whole allowance, or ten datagrams. News of slow peers has [flooded the gossip](constant-control.md) before. |
+| a gossiped fact for each machine | It fits the budget, but a tree's links rest for 4 s each, and steady news took 18 s to reach the last peer. That is a third of a slow spell. |
+| routes that name who should be read | 8.7 routes for each peer, on the same gossip. |
+| askers tell of their stragglers | A quick machine has dozens a second too, so someone must count. |
+| a hedge names the late holder to its team-mate | The evidence ends once the holder is avoided, and probing it costs the p99. |
+
+## How a peer knows that it is slow
+
+`slow_holders` runs whole peers in the simulator. All machines lose 5% of their time in stalls of 1 ms or more, and a **starved** one half, in stalls of 10 ms or more, which no socket shows. A quarter is slow, each for a minute.
+Each row adds to the one above, with 320 to 480 volunteers and one run. Hedges are those of askers that are not slow, and in brackets of all.
+
+| | hedges, % | a starved peer's lookups over a quick one's |
+| --- | --- | --- |
+| no grades | 17.9 (19.2) | 103% |
+| waits for the thread, and what all neighbours' round trips have in common; with the onset | 14.5 (16.5) | 59% |
+| the ages of requests too, and a lower bar | 5.8 (8.4) | 15% |
+| a first hedge goes to one holder, not two | 3.0 (5.5) | 13% |
+| a graded asker waits longer | 3.0 (3.5) | 13% |
+| an oracle in place of the third row | 2.9 (5.8) | 4% |
+
+- **We had guessed that heartbeats would do,** since team-mates time each other all day. But a team's beats fall together, which makes one sample a second of a machine that stalls half of the time. Requests make twenty. Round trips stay for uplinks, loss and constant delays.
+- **One stall of a newly starved machine made 60% of the others grade themselves,** through the ages of what it had sent. A sample now counts for at most 12 ms plus six times the mean.
+- The only quick peer of a team took its mates' lag for its own. Paths to peers that say they are slow no longer count.
+- Going to two holders at once had guarded against slow ones that were unknown. Without it the p99 was 20 ms against 23, and 32 against 27 in the first 10 s of a fault.
+- Without the machines' shares of stragglers the p99 was 25 ms against 24. They stay, for differences too small for a grade.
+- **Among six peers grades only cost:** 2% more datagrams at the healthy ones and a slightly longer p99, in three seeds of two stress rows. So they begin at 96 peers.
+
+## The result
+
+480 peers, 50 s of each fault after its first 10, one run each, before → after. The waits are of askers that are not slow. The build had its reviews on a timer still.
+
+| a quarter of the machines | on 24 machines: hedges of all, % | p50; p99, ms | as volunteers: hedges of all, % | p50; p99, ms |
+| --- | --- | --- | --- | --- |
+| calm | 2.8 → 1.8 | 13 → 14; 24 → 24 | 2.7 → 1.4 | 13 → 13; 22 → 20 |
+| starved | 18.6 → **4.9** | 17 → 14; 33 → **30** | 18.9 → **4.2** | 18 → 14; 37 → **31** |
+| stopped for 90 ms in 100 | 16.3 → **2.5** | 20 → 15; 90 → 90 | 18.7 → **3.9** | 32 → 17; 99 → 95 |
+| 15 ms late each way | 22.0 → **4.1** | 22 → 16; 70 → 42 | 19.4 → **4.6** | 39 → 22; 72 → 45 |
+| losing 10% | 14.6 → 10.9 | 16 → 16; 44 → 55 | 15.5 → 10.1 | 14 → 14; 963 → 50 |
+| sending 128 kB a second for each peer | 15.3 → 8.2 | 23 → 22; over 1% failed → 183 | 16.7 → 10.5 | 25 → 24; over 1% failed in both |
+
+In the first 10 s, with all victims new, hedges were 7 to 15%. A peer sends 2 to 3 fewer datagrams a second in the first three faults. In the last two, suspensions double its datagrams with or without grades, and the victims' own searches make most of the hedges.
+
+**The p99 misses its aim,** except beside starved machines of many peers: it is 1.24 times the calm one there, and 1.55 among starved volunteers. With a quarter slow, one team in 256 is slow throughout, and a search that asks 70 to 110 teams meets one a quarter to a third of the time.
+The oracle had a p99 of 93 ms beside stopped peers, where grades had 95. Only moving such a team's ranges could mend that, or an answer that does not wait for it.
+
+## Herds
+
+The only quick holder of a team gets all its reads, so the busiest peer serves 4 to 5 times the mean, where it served 2.5. `GradesTest.DoNotBuryTheOnlyQuickHolderOfABusyTeam` offers a team one and a half times what that holder manages.
+It grades itself, and settles at 93% of its capacity with a queue of under 15 ms, since each asker scales a grade at random. Its first 3 s are a storm of hedges, with and without grades.
