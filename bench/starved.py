@@ -41,7 +41,7 @@ STALLS_A_SECOND = 3
 SHORTEST_STALL_S, LONGEST_STALL_S, STALL_POWER = 0.008, 0.3, 1.8
 # A search asks half as many peers here as among 60,000, so there are twice as many.
 MORE_SEARCHES = 2
-CONTROL = {1: "learn", 2: "propose", 3: "heartbeat", 4: "survey", 5: "offer", 14: "probe", 16: "resign", 17: "reach"}
+CONTROL = {1: "learn", 2: "propose", 3: "heartbeat", 4: "survey", 5: "offer", 14: "probe", 16: "edit", 17: "reach"}
 CONTROL |= {25: "gossip", 26: "fetch", 27: "poll", 40: "listwords"}
 OTHERS = {6: "confirm", 7: "write", 8: "bgwrite", 9: "forward", 10: "difference", 19: "hub", 24: "read"}
 IDLE_S, CALM_WITHIN_S, GENERATORS_START_S = 10, 15, 4

@@ -1,6 +1,7 @@
 #include "dht/config.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "dht/common_wire.h"
@@ -31,6 +32,25 @@ bool includes(const DiskSet& larger, const DiskSet& smaller) {
 }
 
 }  // namespace
+
+void Member::release() {
+  role = Role::witness;
+  admitted = 0;
+  retiring = stands_in = false;
+}
+
+void Member::suspend(bool is_relapse) {
+  // It has no copy to come back to.
+  suspended = !stands_in;
+  suspensions = is_relapse ? suspensions + 1 : 1;
+  release();
+}
+
+void Config::Times::raise_to(const Times& other) {
+  told = std::max(told, other.told);
+  promised_until = std::max(promised_until, other.promised_until);
+  fence = std::max(fence, other.fence);
+}
 
 std::optional<size_t> Config::place_of(Incarnation incarnation) const {
   const auto found =
@@ -222,6 +242,29 @@ std::vector<PeerInfo> peers_of(const wire::DiskSet& peers) {
   return out;
 }
 
+void Config::unname_earlier_runs() {
+  for (PeerInfo& listed : history | std::views::join) {
+    const auto is_another_run = [&](const Member& member) {
+      return member.holds() && member.peer.id == listed.id && member.peer.incarnation != listed.incarnation;
+    };
+    if (std::ranges::any_of(members, is_another_run)) {
+      listed.incarnation = Incarnation::unknown;
+    }
+  }
+}
+
+wire::Times to_wire(const Config::Times& times) {
+  wire::Times out;
+  out.set_told(times.told.count());
+  out.set_promised_until(times.promised_until.count());
+  out.set_fence(times.fence.count());
+  return out;
+}
+
+Config::Times from_wire(const wire::Times& times) {
+  return {Duration(times.told()), Duration(times.promised_until()), Duration(times.fence())};
+}
+
 wire::Config to_wire(const Config& config) {
   wire::Config out;
   *out.mutable_range() = to_wire(config.range);
@@ -235,6 +278,7 @@ wire::Config to_wire(const Config& config) {
     added.set_retiring(member.retiring);
     added.set_suspended(member.suspended);
     added.set_suspensions(member.suspensions);
+    added.set_stands_in(member.stands_in);
   }
   for (const DiskSet& set : config.history) {
     *out.add_history() = to_wire(set);
@@ -258,8 +302,7 @@ wire::Config to_wire(const Config& config) {
     *out.add_former_holders() = to_wire(peer);
   }
   out.set_replaced_at(config.replaced_at);
-  out.set_decided_at(config.times.decided_at.count());
-  out.set_fence(config.times.fence.count());
+  *out.mutable_times() = to_wire(config.times);
   return out;
 }
 
@@ -275,10 +318,11 @@ Config from_wire(const wire::Config& config) {
              .rebuild = config.rebuild(),
              .planned_at = config.planned_at(),
              .replaced_at = config.replaced_at(),
-             .times = {Duration(config.decided_at()), Duration(config.fence())}};
+             .times = from_wire(config.times())};
   for (const wire::Member& member : config.members()) {
     out.members.push_back({from_wire(member.peer()), static_cast<Role>(member.role()), member.admitted(),
-                           member.votes(), member.retiring(), member.suspended(), member.suspensions()});
+                           member.votes(), member.retiring(), member.suspended(), member.suspensions(),
+                           member.stands_in()});
   }
   for (const wire::DiskSet& set : config.history()) {
     out.history.push_back(peers_of(set));
@@ -308,6 +352,20 @@ wire::RangeEpoch range_epoch(const Config& config) {
   *out.mutable_range() = to_wire(config.range);
   out.set_epoch(config.epoch);
   return out;
+}
+
+wire::Successors as_value(const Config& successor) {
+  wire::Successors value;
+  *value.add_configs() = to_wire(successor);
+  return value;
+}
+
+bool keeps_holding(const wire::Successors& value, Incarnation holder) {
+  const auto is_holder = [holder](const wire::Member& member) {
+    return Incarnation{member.peer().incarnation()} == holder && static_cast<Role>(member.role()) != Role::witness;
+  };
+  return std::ranges::all_of(value.configs(),
+                             [&](const wire::Config& next) { return std::ranges::any_of(next.members(), is_holder); });
 }
 
 }  // namespace mosaic::dht

@@ -40,8 +40,15 @@ struct Member {
   bool suspended = false;
   // How many times in close succession that has happened.
   uint32_t suspensions = 0;
+  // A witness that fills in, so that writes have three copies until a suspended holder is back.
+  bool stands_in = false;
 
   bool holds() const { return role != Role::witness; }
+  // Whether it stays as a holder, or is expected back as one.
+  bool is_of_team() const { return (holds() && !retiring && !stands_in) || suspended; }
+  // Makes it a witness.
+  void release();
+  void suspend(bool is_relapse);
   bool operator==(const Member&) const = default;
 };
 
@@ -69,11 +76,14 @@ struct Config {
   // By the SharedClock. Whoever sees the epoch decided sets them, so they are no part of the decision: two copies may
   // differ in them, and either is right. See tests/models/dating.pml.
   struct Times {
-    // No jury of an earlier epoch was told a later time, and no lease from one ends over kLease later.
-    Duration decided_at{};
+    // No jury of an earlier epoch was told a later time.
+    Duration told{};
+    // No lease from an earlier epoch ends later.
+    Duration promised_until{};
     // The leases of all dropped holders end by then, so no write is saved until it has been told to the juries.
     Duration fence{};
 
+    void raise_to(const Times& other);
     bool operator==(const Times& /*other*/) const { return true; }
   };
 
@@ -151,10 +161,15 @@ struct Config {
   bool is_recovered_by(std::span<const DiskRead> read) const;
   // Brings `history` up to date after the members have changed.
   void record_holders();
+  // Once another run of a listed peer holds the range, a disk that the listed run left may be an old one.
+  // See tests/models/filling.pml.
+  void unname_earlier_runs();
 
   bool operator==(const Config&) const = default;
 };
 
+wire::Times to_wire(const Config::Times& times);
+Config::Times from_wire(const wire::Times& times);
 wire::Config to_wire(const Config& config);
 Config from_wire(const wire::Config& config);
 wire::DiskSet to_wire(const std::vector<PeerInfo>& peers);
@@ -162,5 +177,8 @@ std::vector<PeerInfo> peers_of(const wire::DiskSet& peers);
 // A list of configurations travels in pages. False if this one is full.
 bool add_to_page(const Config& config, wire::Configs& page);
 wire::RangeEpoch range_epoch(const Config& config);
+wire::Successors as_value(const Config& successor);
+// Whether that run holds in all of the successors.
+bool keeps_holding(const wire::Successors& value, Incarnation holder);
 
 }  // namespace mosaic::dht

@@ -41,14 +41,14 @@ struct Context {
   Neighbours neighbours{now()};
   ControlAccount account{};
 
-  wire::Strikes own_strikes() const {
-    // Its strikes, and those against it, are counted for a while after the wait.
-    const bool is_held_back = now() < rpc.last_held_back() + kStrikeLife + kOpinionLife;
-    return neighbours.own_strikes(now(), is_held_back ? rpc.upload_limit() : 0);
+  wire::Strain strain_for(Incarnation receiver) const {
+    wire::Strain strain;
+    strain.set_busy(neighbours.is_busy(now()));
+    strain.set_held_to(now() < rpc.last_held_back() + kLongestReply ? rpc.upload_limit() : 0);
+    strain.set_finds_late(neighbours[receiver].found_late_at > now() - kVerdictLife);
+    return strain;
   }
-  Evidence evidence() const {
-    return {neighbours, self, now(), own_strikes(), now() - started_at, rpc.congestion(), rpc.upload_limit()};
-  }
+  Evidence evidence() const { return {neighbours, self, now(), now() - started_at, rpc.congestion()}; }
   // A store that has failed lately is given no ranges, and gives up those whose writes it refused.
   bool store_is_failing() const {
     const auto is_recent = [this](std::optional<Time> failure) { return failure && now() - *failure < 30s; };
@@ -91,6 +91,8 @@ struct Context {
            member.peer.machine != config.members.front().peer.machine &&
            std::ranges::none_of(config.members, holds_elsewhere);
   }
+  // Gives the disk something to sync, for a peer that is being timed.
+  void touch_store() const { store.put_note("probe", bytes_of(runtime.random())); }
   Clock& clock() const { return runtime.clock; }
   Time now() const { return runtime.clock.now(); }
 };
@@ -115,7 +117,7 @@ inline constexpr Method kInquiry{12, Priority::write};
 inline constexpr Method kRelay{13, Priority::write};
 inline constexpr Method kProbe{14, Priority::write};
 inline constexpr Method kRecent{15, Priority::background};
-inline constexpr Method kResign{16, Priority::control};
+inline constexpr Method kLearnEdit{16, Priority::control};
 inline constexpr Method kReach{17, Priority::control};
 inline constexpr Method kMuster{18, Priority::control};
 inline constexpr Method kHubWrite{19, Priority::write};

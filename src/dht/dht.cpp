@@ -21,6 +21,7 @@
 #include "dht/regions/first_areas.h"
 #include "dht/replication/filler.h"
 #include "dht/replication/hubs.h"
+#include "dht/replication/inquests.h"
 #include "dht/replication/replicator.h"
 #include "dht/replication/trials.h"
 #include "dht/upgrade/gate.h"
@@ -101,7 +102,8 @@ struct Dht::Parts {
         admission(runtime, rpc),
         reads(runtime, rpc, directory, replicas),
         loads(context, replicas),
-        probes(context),
+        inquests(context, replicas, [this] { reconfigurer.review_soon(); }),
+        probes(context, [this](Incarnation late) { inquests.open_in_turn(late); }),
         leases(context, replicas, probes,
                {[this] { return loads.own(); },
                 [this](Address from, const wire::Load& load) { loads.heard(from, load); }}),
@@ -118,18 +120,15 @@ struct Dht::Parts {
         filler(context, replicas, [this] { reconfigurer.review_soon(); }),
         rescue(context, replicas, surveyor, loads, filler),
         detours(context,
-                [this](Incarnation late) {
+                [this](Incarnation late, bool is_silent) {
                   context.neighbours.note_demand(context.now());
-                  leases.suspect(late);
+                  inquests.open(late, is_silent);
                 }),
-        replicator(context, replicas, probes, detours),
+        replicator(context, replicas, detours),
         writer(context, detours),
         hubs(context, writer, admission) {
     context.self.is_part_time = is_part_time();
-    context.neighbours.on_news([this] {
-      leases.follow_up_soon();
-      reconfigurer.review_soon(kHeartbeatInterval / 10);
-    });
+    context.neighbours.on_demand([this] { reconfigurer.review_soon(); });
     tasks.spawn(tick_forever());
     tasks.spawn(found_network(context, replicas, level));
     tasks.spawn(become_established());
@@ -274,6 +273,7 @@ struct Dht::Parts {
   Admission admission;
   Reads reads;
   Loads loads;
+  Inquests inquests;
   Probes probes;
   Leases leases;
   Acceptor acceptor;
@@ -395,6 +395,7 @@ Task<> Dht::refresh_mean_load() { return parts_->loads.resample(); }
 Status Dht::status() const {
   Status status{.epochs_decided = parts_->reconfigurer.epochs_decided(),
                 .tellings = parts_->context.fences.teller().tellings(),
+                .told = parts_->context.fences.teller().told(),
                 .repair_bytes_received = parts_->filler.bytes_received(),
                 .stalled = parts_->self_check.is_stalled(),
                 .awaited = parts_->self_check.awaited(),
@@ -423,7 +424,7 @@ Status Dht::status() const {
     status.ranges.push_back({config.range, config.epoch, replica.place() ? role_name(*replica.me()) : "restarted",
                              config.peers(Role::serving), config.peers(Role::filling), config.peers(Role::witness),
                              suspended, parts_->loads.of(replica), parts_->replicas.can_answer(first),
-                             replica.outdated(), config.unanimous});
+                             replica.outdated(), config.unanimous, replica.lease_end(), config.times.fence});
   }
   parts_->was_ready |= caught_up && parts_->directory.covers_ring() && parts_->replicas.lineage().is_confirmed();
   status.ready = parts_->was_ready;

@@ -70,6 +70,8 @@ struct WriteOptions {
   bool through_hubs = false;
   // For entries that the first holder has already accepted or made. They too travel as one message, within that limit.
   bool past_guards = false;
+  // For guards that answer questions. Each refusal then comes from a copy with every write that was saved before.
+  bool confirms_refusals = false;
   // Asked before each try. Once it is false, the write ends as at its deadline.
   std::function<bool()> is_wanted = nullptr;
   // Notes when the shares end that go through hubs.
@@ -148,6 +150,9 @@ struct RangeStatus {
   bool outdated = false;
   // See Config::unanimous.
   bool unanimous = false;
+  // By the SharedClock: what its answers state, and Config::Times::fence.
+  Duration lease_end{};
+  Duration fence{};
 };
 
 // A holder of one of this peer's ranges, or this peer itself, that is not doing its part.
@@ -183,6 +188,8 @@ struct Status {
   size_t repairs_in_progress = 0;
   uint64_t epochs_decided = 0;
   uint64_t tellings = 0;
+  // See Fences::is_told.
+  Duration told{};
   uint64_t repair_bytes_received = 0;
   // Kept in memory for holders that may have missed them.
   size_t recent_write_bytes = 0;
@@ -229,7 +236,7 @@ class Dht {
   // The epoch in which this peer is the key's first holder, if it is.
   std::optional<Epoch> leads(Key key) const;
   std::optional<Holding> holding(Key key) const;
-  // Whether this peer's copy of the key has every acknowledged write, as its lease shows.
+  // Whether this peer's copy of the key is whole, and has a lease. It may yet lack the last seconds' writes.
   bool is_current(Key key) const;
   // Whether it has all that were acknowledged before this call, as the voters say. That holds whatever the clock did.
   Task<bool> confirm(Key key);

@@ -13,13 +13,14 @@ class ReplicaView {
  public:
   virtual ~ReplicaView() = default;
 
-  // Whether the store holds, at this instant, every acknowledged write to the key. Ask after reading, since a pause
-  // can outlast the lease.
+  // Whether the key's copy is whole, and has a lease. Ask after reading, since a pause can outlast the lease.
   virtual bool can_answer(Key key) const = 0;
+  // Whether the lease's end has come, so that writes may be saved without this holder.
+  virtual bool is_past_its_end(Key /*key*/) const { return false; }
   // Whether it has a seat in the key's range, and has been unable to answer for longer than a change of epoch takes.
   virtual bool is_long_unable(Key /*key*/) const { return false; }
-  // `can_answer` trusts this peer's clock, which stands still in some frozen machines. This gives, in order, the keys
-  // for which it then covers every write that was acknowledged before this call, whatever the clock did.
+  // Those two trust this peer's clock, which stands still in some frozen machines. This gives, in order, the keys
+  // for which the copy has every write that was acknowledged before this call, whatever the clock did.
   virtual Future<std::vector<Key>> confirm(std::vector<Key> keys) = 0;
   // Nothing unless it `can_answer`. No write is saved without this holder until that time has been told to the juries.
   virtual std::optional<Duration> lease_end(Key key) const = 0;

@@ -1,5 +1,5 @@
 // The durations by which peers notice a slow or silent member and act on it. Those that wait for the network are
-// stretched by its round trip where they are used. Only the two leases matter to the promises.
+// stretched by its round trip where they are used. No promise rests on them.
 #pragma once
 
 #include <array>
@@ -11,12 +11,16 @@ namespace mosaic::dht {
 // Heartbeats and leases.
 
 inline constexpr Duration kHeartbeatInterval = 1s;
-// How long a voter's promise binds it. A dead holder stalls its ranges' writes for about this long.
+// The furthest that a voter promises a lease's end ahead.
 inline constexpr Duration kLease = 3 * kHeartbeatInterval;
-// A holder trusts a promise for less long than it binds the voter, which covers clocks that are each 2% off.
+// How long a holder goes on answering without new promises. Its askers judge each answer by the lease's end.
 inline constexpr Duration kTrustedLease = kLease * 95 / 100;
 // Co-holders normally make up the majority. Witnesses are asked when one of them is this late.
 inline constexpr Duration kAskWitnessesAfter = 300ms;
+// Writes wait for the end of a suspended holder's lease, so that lies only so far beyond the next renewal, and two
+// round trips. The holder asks further voters once only kRenewBeforeEnd is left.
+inline constexpr Duration kLeastMargin = 450ms;
+inline constexpr Duration kRenewBeforeEnd = 200ms;
 inline constexpr Duration kMissedBeat = kHeartbeatInterval * 3 / 2;
 // A listener's promises are a beat old when they come. This leaves it time to ask for itself if the next do not.
 inline constexpr Duration kListenFor = (2 * kHeartbeatInterval) + 200ms;
@@ -35,14 +39,14 @@ static_assert(kHeartbeatInterval + kAskWitnessesAfter < kListenFor && kListenFor
 
 // Slowness.
 
-inline constexpr Duration kStrikeAfter = kHeartbeatInterval / 2;
-// Also how long a reply is waited for. One that late renews no lease, but it tells a slow neighbour from a dead one.
-inline constexpr Duration kStrikeLife = 8 * kHeartbeatInterval;
+// For an echo, a heartbeat or a trial.
+inline constexpr Duration kLateAfter = kHeartbeatInterval / 2;
+// A reply that late renews no lease, but it tells a slow neighbour from a dead one.
+inline constexpr Duration kLongestReply = 8 * kHeartbeatInterval;
 // A neighbour that owes a reply is called at least this often, whatever the account says.
-inline constexpr Duration kLongestCallGap = kStrikeLife / 2;
-// For the strikes that another holder has told.
-inline constexpr Duration kOpinionLife = kHeartbeatInterval * 5 / 2;
-inline constexpr Duration kLineProbeInterval = kStrikeLife / 2;
+inline constexpr Duration kLongestCallGap = kLongestReply / 2;
+// How long an inquest's verdict is acted on.
+inline constexpr Duration kVerdictLife = 4s;
 // Without a write for this long, a slow holder does no harm.
 inline constexpr Duration kDemandLasts = 30s;
 inline constexpr Duration kForgetNeighbourAfter = 5min;
@@ -50,15 +54,18 @@ inline constexpr Duration kForgetNeighbourAfter = 5min;
 inline constexpr Duration kQueueOnTrial = 200ms;
 // By the number of recent suspensions. It grows so that a peer which keeps failing stays out, but no further, since its
 // ranges have three copies meanwhile and a brief pause can count as a relapse.
-inline constexpr std::array<Duration, 3> kProbations = {kStrikeLife, 4 * kStrikeLife, 8 * kStrikeLife};
-inline constexpr Duration kRelapseWithin = 10min;
+inline constexpr std::array<Duration, 4> kProbations = {2s, 8s, 32s, 64s};
+inline constexpr Duration kRelapseWithin = 1min;
+// On time for this long, a peer counts as keeping up.
+inline constexpr Duration kSteadyAfter = 8s;
+// By then a holder that only stalled is back, so among teams a stand-in copies nothing until then.
+inline constexpr Duration kStandInWaits = 12s;
 // On top of the time after which a silent holder is replaced, and counted from when it last kept up with its trials.
 inline constexpr Duration kReprieve = 100s;
 // Its ranges can neither split nor move meanwhile, so the count starts no later than this.
 inline constexpr Duration kLatestReprieve = 13min;
 
-static_assert(kQueueOnTrial < kStrikeAfter, "whoever may return earns no strikes");
-static_assert(kListenFor < kOpinionLife, "a holder that only listens remains a judge");
+static_assert(kQueueOnTrial < kLateAfter, "whoever may return is not late");
 static_assert(kProbations.back() * 3 / 2 < kReprieve, "the longest probation can be served");
 
 // Silence.

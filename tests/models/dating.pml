@@ -1,9 +1,9 @@
 /* Voters promise a holder ends of its lease, by the shared time. They decide an epoch that keeps it and may replace a
  * voter, and then one that drops it. Meanwhile they restart and lose disks.
- * Claim: the drop's `decided_at`, which is its fence, is no earlier than any end that the holder can state.
+ * Claim: the drop's fence is no earlier than any end that the holder can state.
  *
- * A voter's clock may show anything at any moment, so it may stop or leap. The model gives each vote the earliest time
- * that the rules allow, and lets the holder know each promise at once. No voter waits for anything.
+ * There is no clock in it, and a bit says whether a time is that late. The holder knows each promise at once, and no
+ * voter waits for anything. The first epoch's `promised_until` and the drop's fence are both `is_covered`.
  * Which proposal wins is settled in voting.pml. Here each epoch has one. */
 
 /* -DBROKEN=RULE leaves a rule out. */
@@ -21,7 +21,6 @@ mtype = {NONE, END_OF_A_MAJORITY, ENDS_OF_ONE_EPOCH, RESTARTED_DATE_NOTHING, ACC
 #endif
 #define PEERS (VOTERS + 1)
 #define MAJORITY (VOTERS / 2 + 1)
-#define LEASE 1
 #define DROPPING 1
 
 #define HAS(set) ((set) & (1 << peer))
@@ -29,26 +28,27 @@ mtype = {NONE, END_OF_A_MAJORITY, ENDS_OF_ONE_EPOCH, RESTARTED_DATE_NOTHING, ACC
 #define REMOVE(set) set = set & ~(1 << peer)
 #define BIT(set, place) (((set) >> (place)) & 1)
 #define COUNT(set) (BIT(set, 0) + BIT(set, 1) + BIT(set, 2) + BIT(set, 3) + BIT(set, 4) + BIT(set, 5))
-#define RAISE(time, to) time = ((to) > time -> (to) : time)
 
 /* For each epoch: its voters, and those whose present run it names. */
 byte voters[2], named[2];
-byte newest, decided_at;
-byte accepted_by, unrestarted, latest_vote, latest_horizon;
+byte newest;
+bool is_covered;
+/* The votes: who accepted, who was unrestarted, and which of those stated the end. */
+byte accepted_by, unrestarted, stated_by;
+bool a_horizon_is_late;
 
 /* The peers. `horizon` is on disk. */
-byte promised[PEERS], horizon[PEERS];
+bool promised[PEERS], horizon[PEERS];
 byte has_learned, accepted, on_old_disks;
 
-/* The holder gathers promises of one end, which lies beyond what the first epochs would cover by themselves. */
-#define END (LEASE + 1)
+/* The holder gathers promises of one end. */
 byte asked_epoch, granted_by;
 
 #define MINE (HAS(has_learned) -> 1 : 0)
 
 inline promise() {
-  promised[peer] = END;
-  horizon[peer] = (BROKEN == ENDS_WITHIN_THE_HORIZON -> 0 : END);
+  promised[peer] = true;
+  horizon[peer] = BROKEN != ENDS_WITHIN_THE_HORIZON;
   ADD(granted_by)
 }
 
@@ -57,21 +57,19 @@ inline accept() {
   if
   :: HAS(named[newest]) ->
      ADD(unrestarted);
-     if
-     :: newest == DROPPING && BROKEN != DROPS_PASS_PROMISES -> RAISE(latest_vote, promised[peer])
-     :: newest != DROPPING && BROKEN == VOTES_COVER_PROMISES
-     :: else -> RAISE(latest_vote, promised[peer] - LEASE)
-     fi
-  :: else -> RAISE(latest_horizon, (BROKEN == HORIZONS_COVER_RESTARTS -> 0 : horizon[peer]))
+     stated_by = stated_by | ((promised[peer] && BROKEN != (newest == DROPPING -> DROPS_PASS_PROMISES : VOTES_COVER_PROMISES)) << peer)
+  :: else -> a_horizon_is_late = a_horizon_is_late || (horizon[peer] && BROKEN != HORIZONS_COVER_RESTARTS)
   fi
 }
 
+/* A drop counts each voter that is silent or has restarted as having promised. */
+#define MAY_HAVE_THE_END (COUNT(unrestarted) < MAJORITY -> stated_by != 0 || a_horizon_is_late : \
+                          (newest == DROPPING -> VOTERS - COUNT(unrestarted & ~stated_by) >= MAJORITY : stated_by != 0))
+
 inline decide() {
-  decided_at = decided_at + (newest == DROPPING && BROKEN != DROPS_PASS_EARLIER_EPOCHS -> LEASE : 0);
-  RAISE(decided_at, latest_vote);
-  RAISE(decided_at, (COUNT(unrestarted) >= MAJORITY -> 0 : latest_horizon - (newest == DROPPING -> 0 : LEASE)));
+  is_covered = MAY_HAVE_THE_END || (is_covered && BROKEN != DROPS_PASS_EARLIER_EPOCHS);
   named[1] = (newest == 0 -> voters[1] : named[1]);
-  newest++; accepted_by = 0; unrestarted = 0; latest_vote = 0; latest_horizon = 0
+  newest++; accepted_by = 0; unrestarted = 0; stated_by = 0; a_horizon_is_late = false
 }
 
 inline restart() {
@@ -106,7 +104,7 @@ init {
        :: restart()
        fi;
        peer = 0;
-       assert(newest <= DROPPING || END <= decided_at || COUNT(granted_by) < MAJORITY - (BROKEN == END_OF_A_MAJORITY))
+       assert(newest <= DROPPING || is_covered || COUNT(granted_by) < MAJORITY - (BROKEN == END_OF_A_MAJORITY))
      }
   od
 }

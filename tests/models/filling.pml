@@ -1,7 +1,7 @@
 /* One write passes through the first holder while holders are dropped, added, restarted, filled and promoted.
  * Claim: once it is acknowledged, every holder that may answer in the newest epoch has it.
  *
- * Epochs are decided in one step (voting.pml), and a dropped holder answers nothing (leases.pml). The sizes are scaled
+ * Epochs are decided in one step (voting.pml), and a dropped holder is not believed (suspending.pml). The sizes are scaled
  * down: a write needs 2 holders rather than 3, and so one disk rather than two may be old.
  *
  * With -DRETURNS a dropped holder may keep its copy, as a suspended one does, be sent the write in a trial, and later

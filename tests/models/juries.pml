@@ -2,9 +2,7 @@
  * Claim: a hearing that begins after the telling has ended gets that time or a later one.
  *
  * There is no clock in it, and a bit says whether a time is that late. Any message may be lost or wait for ever.
- * Which proposal wins is settled in voting.pml. Here each epoch has one.
- *
- * With -DTERMS=1 -DCHANGES=2 the first change names the same runs, and jurors ignore it, as suspending.pml's voters do. */
+ * Which proposal wins is settled in voting.pml. Here each epoch has one. */
 
 /* -DBROKEN=RULE leaves a rule out. */
 mtype = {NONE, TOLD_BY_A_MAJORITY, HEARD_BY_A_MAJORITY, COUNT_ONE_EPOCH, RESTARTED_ARE_NO_JURORS, ACCEPTED_ARE_NOT_TOLD,
@@ -22,9 +20,6 @@ mtype = {NONE, TOLD_BY_A_MAJORITY, HEARD_BY_A_MAJORITY, COUNT_ONE_EPOCH, RESTART
 #endif
 #ifndef CHANGES
 #define CHANGES 1
-#endif
-#ifndef TERMS
-#define TERMS 0
 #endif
 #define PEERS (VOTERS + 1)
 #define FIRST_VOTERS ((1 << VOTERS) - 1)
@@ -54,9 +49,8 @@ byte polled_epoch, answered_by;
 
 #define MINE epoch[peer]
 #define IS_JUROR (HAS(named[MINE]) || (HAS(voters[MINE]) && BROKEN == RESTARTED_ARE_NO_JURORS))
-#define TERM(of) (TERMS && of == 1 -> 0 : of)
-#define HAS_ACCEPTED (HAS(accepted) && TERM(MINE + 1) != TERM(MINE))
-#define IS_COUNTED (TERM(MINE) == polled_epoch || BROKEN == COUNT_ONE_EPOCH)
+#define HAS_ACCEPTED HAS(accepted)
+#define IS_COUNTED (MINE == polled_epoch || BROKEN == COUNT_ONE_EPOCH)
 #define SETTLED (COUNT(unrestarted) >= MAJORITY(newest) || accepted_by == voters[newest] || \
                  COUNT(accepted_by) >= MAJORITY(newest) + FORGETFUL)
 #define UNRESTARTED_MEET_EVERY_MAJORITY (COUNT(unrestarted) + MAJORITY(newest) > COUNT(voters[newest]))
@@ -64,10 +58,10 @@ byte polled_epoch, answered_by;
 inline propose() {
   if
   :: voters[newest + 1] = FIRST_VOTERS
-  :: !(TERMS && newest == 0) -> voters[newest + 1] = ALL
-  :: !(TERMS && newest == 0) -> voters[newest + 1] = ALL - 1
+  :: voters[newest + 1] = ALL
+  :: voters[newest + 1] = ALL - 1
   fi;
-  named[newest + 1] = (TERMS && newest == 0 -> named[0] : voters[newest + 1]); is_proposed = true
+  named[newest + 1] = voters[newest + 1]; is_proposed = true
 }
 
 inline accept() {

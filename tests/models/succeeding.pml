@@ -1,9 +1,8 @@
 /* The voters decide an epoch that keeps a holder and may change the voters, who then decide one that drops it.
- * Meanwhile the holder, which knows of neither, asks its own voters to stand by it, for a lease or for a read.
+ * Meanwhile the holder, which knows of neither, asks its own voters to stand by it for a read.
  * Claim: it gets no majority for a question that came after the drop was decided.
  *
- * A voter of the drop has learned of the epoch before. leases.pml shows that it then waits out its promises, and
- * confirming.pml covers restarts and a successor that drops the holder itself. */
+ * A voter of the drop has learned of the epoch before. confirming.pml covers restarts and a successor that drops the holder itself. */
 
 /* -DBROKEN=RULE leaves a rule out. */
 mtype = {NONE, MAJORITIES_MEET, LEARNED_STAND_NOT_BY};

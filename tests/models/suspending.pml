@@ -7,11 +7,11 @@
  * hearing.pml show that the search rejects an end that was told. filling.pml covers a range with no serving holder, and
  * catching up from recent writes. Which proposal wins is settled in voting.pml. Here each epoch has one.
  *
- * A term is a run of epochs with the same voters. The sizes are scaled down: a write needs 2 holders rather than 3. */
+ * The sizes are scaled down: a write needs 2 holders rather than 3. */
 
 /* -DBROKEN=RULE leaves a rule out. */
-mtype = {NONE, SAVES_AWAIT_THE_FENCE, FENCE_IS_KEPT, SILENT_MAY_HAVE_PROMISED, PROMISES_OUTLAST_EPOCHS, DROPPERS_PROMISE_NOTHING,
-         PROMISES_NAME_THE_ADMISSION, ENDS_OF_ONE_TERM, TERMS_HAND_ON_THEIR_ENDS, RETURNERS_FILL_FIRST, SAVED_IN_ONE_EPOCH,
+mtype = {NONE, SAVES_AWAIT_THE_FENCE, FENCE_IS_KEPT, SILENT_MAY_HAVE_PROMISED, ACCEPTED_DATE_NOTHING, ENDS_OF_ONE_EPOCH,
+         EPOCHS_HAND_ON_THEIR_ENDS, RETURNERS_FILL_FIRST, SAVED_IN_ONE_EPOCH,
          VOTING_FOR_ITS_DROP_RESIGNS};
 #ifndef BROKEN
 #define BROKEN NONE
@@ -49,8 +49,8 @@ mtype = {NONE, SAVES_AWAIT_THE_FENCE, FENCE_IS_KEPT, SILENT_MAY_HAVE_PROMISED, P
 
 /* Configurations. The one after the newest is the proposal. All peers vote, and `named` has those whose present run does. */
 byte newest;
-byte holders[EPOCHS + 1], serving[EPOCHS + 1], named[EPOCHS + 1], term[EPOCHS + 1], reader_admitted[EPOCHS + 1];
-bool is_fenced[EPOCHS + 1], earlier_terms_promised;
+byte holders[EPOCHS + 1], serving[EPOCHS + 1], named[EPOCHS + 1], reader_admitted[EPOCHS + 1];
+bool is_fenced[EPOCHS + 1], earlier_epochs_promised;
 bool is_proposed;
 #define NEXT (newest + 1)
 #define DROPS_READER (reader_admitted[NEXT] != reader_admitted[newest])
@@ -76,7 +76,7 @@ byte write_epoch = NEVER, stored_by;
 #define FILLING(peer) (named[known[peer]] & holders[known[peer]] & ~serving[known[peer]] & BIT(peer))
 
 inline propose() {
-  holders[NEXT] = holders[newest]; serving[NEXT] = serving[newest]; named[NEXT] = named[newest]; term[NEXT] = term[newest];
+  holders[NEXT] = holders[newest]; serving[NEXT] = serving[newest]; named[NEXT] = named[newest];
   if
   :: HAS(holders[newest]) ->
      REMOVE(holders[NEXT]); REMOVE(serving[NEXT]);
@@ -84,7 +84,7 @@ inline propose() {
   :: !HAS(holders[newest]) && HAS(named[newest]) ->
      ADD(holders[NEXT]); serving[NEXT] = serving[NEXT] | (BROKEN == RETURNERS_FILL_FIRST -> BIT(peer) : 0)
   :: HAS(holders[newest] & ~serving[newest] & filled) && known[peer] == newest -> ADD(serving[NEXT])
-  :: !HAS(named[newest]) -> ADD(named[NEXT]); REMOVE(serving[NEXT]); term[NEXT] = NEXT
+  :: !HAS(named[newest]) -> ADD(named[NEXT]); REMOVE(serving[NEXT])
   fi;
   reader_admitted[NEXT] = ((holders[NEXT] ^ holders[newest]) & BIT(READER) -> NEXT : reader_admitted[newest]);
   is_proposed = true
@@ -105,32 +105,19 @@ inline accept() {
 
 inline decide() {
   is_fenced[NEXT] = (is_fenced[newest] && BROKEN != FENCE_IS_KEPT) ||
-                    (DROPS_READER && AT(serving[newest] & ~accepted_by, READER) && (MAY_HAVE_THE_END || earlier_terms_promised));
-  earlier_terms_promised = earlier_terms_promised ||
-                           (term[NEXT] != term[newest] && MAY_HAVE_THE_END && BROKEN != TERMS_HAND_ON_THEIR_ENDS);
+                    (DROPS_READER && AT(serving[newest] & ~accepted_by, READER) && (MAY_HAVE_THE_END || earlier_epochs_promised));
+  earlier_epochs_promised = earlier_epochs_promised || (MAY_HAVE_THE_END && BROKEN != EPOCHS_HAND_ON_THEIR_ENDS);
   newest++; is_proposed = false; accepted_by = 0; unrestarted = 0; stated_by = 0
 }
 
 inline learn() {
-  known[peer]++; REMOVE(accepted); REMOVE(filled);
-  if
-  :: term[known[peer]] == known[peer] ->
-     REMOVE(promised);
-     granted_by = (peer == READER && BROKEN != ENDS_OF_ONE_TERM -> 0 : granted_by)
-  :: else -> promised = (BROKEN == PROMISES_OUTLAST_EPOCHS -> promised & ~BIT(peer) : promised)
-  fi;
-  if
-  :: reader_admitted[known[peer]] == known[peer] && peer == READER -> REMOVE(promised); granted_by = 0; has_the_end = false
-  :: reader_admitted[known[peer]] == known[peer] && peer != READER -> REMOVE(promised)
-  :: else
-  fi
+  known[peer]++; REMOVE(accepted); REMOVE(filled); REMOVE(promised);
+  granted_by = (peer == READER && BROKEN != ENDS_OF_ONE_EPOCH -> 0 : granted_by);
+  has_the_end = has_the_end && !(peer == READER && reader_admitted[known[peer]] == known[peer])
 }
 
 #define MINE known[peer]
-#define STANDS_BY (!HAS(accepted) || (term[MINE + 1] == term[MINE] && \
-                   (reader_admitted[MINE + 1] == reader_admitted[MINE] || BROKEN == DROPPERS_PROMISE_NOTHING)))
-#define IS_FOR_THE_READER ((term[MINE] == term[known[READER]] || BROKEN == ENDS_OF_ONE_TERM) && \
-                           (reader_admitted[MINE] == reader_admitted[known[READER]] || BROKEN == PROMISES_NAME_THE_ADMISSION))
+#define MAY_DATE ((!HAS(accepted) || BROKEN == ACCEPTED_DATE_NOTHING) && (MINE == known[READER] || BROKEN == ENDS_OF_ONE_EPOCH))
 
 #define HAS_RESIGNED (AT(accepted, READER) && !AT(holders[known[READER] + 1], READER) && BROKEN != VOTING_FOR_ITS_DROP_RESIGNS)
 
@@ -167,7 +154,7 @@ init {
        :: MINE < newest -> learn()
        :: restarts < RESTARTS && peer != READER -> restart()
 
-       :: !has_the_end && HAS(named[MINE]) && AT(holders[MINE], READER) && STANDS_BY && IS_FOR_THE_READER ->
+       :: !has_the_end && HAS(named[MINE]) && AT(holders[MINE], READER) && MAY_DATE ->
           ADD(promised); ADD(horizon); ADD(granted_by); has_the_end = COUNT(granted_by) >= MAJORITY
 
        :: write_epoch == NEVER && WHOLE(peer) && FIRST(serving[MINE]) == BIT(peer) && COUNT(holders[MINE]) >= COPIES -> store()

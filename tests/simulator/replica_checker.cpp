@@ -30,7 +30,9 @@ bool has_been_rebuilt(Cluster& cluster, dht::Key key) {
 void ReplicaChecker::check_ranges(Moment now) {
   std::vector<std::pair<Peer*, dht::RangeStatus>> leased;
   for (Peer* peer : cluster_.running()) {
-    for (dht::RangeStatus& status : peer->node->dht().status().ranges) {
+    dht::Status whole = peer->node->dht().status();
+    told_ = std::max(told_, whole.told);
+    for (dht::RangeStatus& status : whole.ranges) {
       record_decision(*peer, status);
       if (status.answers_reads && !cluster_.may_misjudge_leases(*peer)) {
         leased.emplace_back(peer, std::move(status));
@@ -80,12 +82,22 @@ void ReplicaChecker::check_lease(Peer& peer, const dht::RangeStatus& status) {
   for (auto later = decisions_.upper_bound(status.epoch); later != decisions_.end(); ++later) {
     for (const dht::RangeStatus& decided : later->second) {
       if (decided.range.overlaps(status.range) && std::ranges::count(decided.serving, self) == 0 &&
-          std::ranges::count(decided.filling, self) == 0) {
-        checker_.report("lease", fmt::format("{} answers for {} in epoch {}, though epoch {} has dropped it",
-                                             peer.name(), status.range.text(), status.epoch, decided.epoch));
+          std::ranges::count(decided.filling, self) == 0 && status.lease_end > std::max(decided.fence, told_)) {
+        checker_.report(
+            "lease", fmt::format("{} answers for {} in epoch {}, beyond the fence with which epoch {} has dropped it",
+                                 peer.name(), status.range.text(), status.epoch, decided.epoch));
       }
     }
   }
+}
+
+bool ReplicaChecker::is_believed(Peer& holder, dht::Key key) {
+  for (Peer* peer : cluster_.running()) {
+    told_ = std::max(told_, peer->node->dht().status().told);
+  }
+  return std::ranges::any_of(holder.node->dht().status().ranges, [&](const dht::RangeStatus& status) {
+    return status.answers_reads && status.range.contains(key) && status.lease_end > told_;
+  });
 }
 
 void ReplicaChecker::check_record(Peer& peer, const Image& image, Moment now) {
@@ -93,7 +105,7 @@ void ReplicaChecker::check_record(Peer& peer, const Image& image, Moment now) {
   const Expected expected = image.history.of_image(read);
   const bool live = search::StoredRecord::read(peer.node->store(), image.picture.id).has_live_listing();
   // The lease comes last, since reading may reveal damage.
-  if (expected == (live ? Expected::absent : Expected::present) && peer.answers_for(image.picture.id.key) &&
+  if (expected == (live ? Expected::absent : Expected::present) && is_believed(peer, image.picture.id.key) &&
       !cluster_.may_misjudge_leases(peer) &&
       !(checker_.is_forked() && has_been_rebuilt(cluster_, image.picture.id.key))) {
     checker_.report(live ? "promise 3" : "promise 2", image, read,

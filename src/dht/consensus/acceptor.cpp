@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "dht/common_wire.h"
+#include "dht/consensus/edit.h"
 
 namespace mosaic::dht {
 namespace {
@@ -17,60 +18,105 @@ Acceptor::Acceptor(Context& context, Replicas& replicas) : context_(context), re
       [this](transport::Contact /*from*/, wire::Proposal proposal) { return vote(std::move(proposal)); });
 }
 
+Replica* Acceptor::open_to(const wire::Proposal& proposal, const wire::RangeEpoch& at, wire::Vote& vote) {
+  Replica* replica = replicas_.at(from_wire(at.range()), at.epoch());
+  if (replica == nullptr) {
+    replicas_.answer_mismatch(from_wire(at.range()), at.epoch(), *vote.mutable_newer());
+    return nullptr;
+  }
+  if (replicas_.lineage().is_invited() || replicas_.is_closed()) {
+    return nullptr;
+  }
+  if (from_wire(proposal.ballot()) < replica->promised()) {
+    *vote.mutable_promised() = to_wire(std::max(replica->promised(), from_wire(vote.promised())));
+    return nullptr;
+  }
+  return replica;
+}
+
+Replica* Acceptor::vote_on_value(const wire::Proposal& proposal, wire::Vote& vote) {
+  const Config current = from_wire(proposal.current());
+  replicas_.adopt(current);
+  Replica* replica = open_to(proposal, range_epoch(current), vote);
+  const bool is_recruit = std::ranges::count(proposal.recruits(), static_cast<uint64_t>(context_.self.id)) > 0;
+  if (replica == nullptr || (is_recruit && context_.leaving)) {
+    return nullptr;
+  }
+  if (is_recruit) {
+    replica->consent();
+  }
+  proposal.has_value() ? replica->accept(proposal.ballot(), proposal.value(), vote)
+                       : replica->promise_ballot(proposal.ballot(), vote);
+  return replica;
+}
+
+Replica* Acceptor::vote_on_edit(const wire::Proposal& proposal, const wire::RangeEpoch& at, wire::Vote& vote) {
+  Replica* replica = open_to(proposal, at, vote);
+  if (replica == nullptr) {
+    return nullptr;
+  }
+  if (!proposal.is_second_phase()) {
+    // One vote has no room for the values of many ranges.
+    if (replica->accepted()) {
+      return nullptr;
+    }
+    replica->promise_ballot(proposal.ballot(), vote);
+    return replica;
+  }
+  const std::optional<Config> next = edited(replica->config(), proposal.edit());
+  if (!next) {
+    return nullptr;
+  }
+  replica->accept(proposal.ballot(), as_value(*next), vote);
+  return replica;
+}
+
+uint64_t Acceptor::room_to_stand_in() const {
+  const bool is_suspended = std::ranges::any_of(replicas_.all(), [](const auto& entry) {
+    return entry.second.place() && !entry.second.outdated() && entry.second.me()->suspended;
+  });
+  return is_suspended || context_.leaving || context_.store_is_failing() ? 0 : context_.store.room_bytes();
+}
+
 Task<wire::Vote> Acceptor::vote(wire::Proposal proposal) {
   wire::Vote vote;
   *vote.mutable_voter() = to_wire(context_.self);
-  const Config current = from_wire(proposal.current());
-  const Ballot ballot = from_wire(proposal.ballot());
-  const bool is_rival = ballot.incarnation != context_.self.incarnation;
-  replicas_.adopt(current);
-
-  const Time not_before = context_.now() + std::min<Duration>(proposal.wait_ms() * 1ms, kLease);
-  Replica* replica = nullptr;
-  while (true) {
-    replica = replicas_.at(current);
-    if (replica == nullptr) {
-      replicas_.answer_mismatch(current.range, current.epoch, *vote.mutable_newer());
-      co_return vote;
-    }
-    if (replicas_.lineage().is_invited() || replicas_.is_closed()) {
-      co_return vote;
-    }
-    if (ballot < replica->promised()) {
-      *vote.mutable_promised() = to_wire(replica->promised());
-      co_return vote;
-    }
-    const Time now = context_.now();
-    const Time free_at = proposal.has_value() ? replica->withhold_leases(proposal, std::max(now, not_before)) : now;
-    if (is_rival) {
-      replica->contest(free_at + context_.runtime.random.jitter(kProposerGrace));
-    }
-    if (free_at == now) {
-      break;
-    }
-    co_await Sleep(context_.clock(), free_at - now);
+  std::vector<Replica*> voted;
+  for (const wire::RangeEpoch& at : proposal.edit().ranges()) {
+    vote.add_is_for_range(voted.emplace_back(vote_on_edit(proposal, at, vote)) != nullptr);
   }
-
-  if (std::ranges::count(proposal.recruits(), static_cast<uint64_t>(context_.self.id)) > 0) {
-    if (context_.leaving) {
-      co_return vote;
-    }
-    replica->consent();
+  proposal.has_edit() ? vote.set_room_to_stand_in(room_to_stand_in()) : voted.push_back(vote_on_value(proposal, vote));
+  std::erase(voted, nullptr);
+  if (voted.empty()) {
+    co_return vote;
   }
-  replica->vote(proposal, vote);
-  vote.set_closed_by(replica->place() ? 0 : context_.store.closed_by());
-  // The wait above has taken the shared time past the ends that this run has promised any dropped holder.
-  vote.set_time((replica->place() ? context_.rpc.shared_clock().now() : replicas_.horizon().of_earlier_runs()).count());
-  replicas_.save(*replica);
-  const Time began = context_.now();
-  const Time contested_until = replica->contested_until();
+  const bool is_named = std::ranges::all_of(voted, [](const Replica* replica) { return replica->me() != nullptr; });
+  vote.set_closed_by(is_named ? 0 : context_.store.closed_by());
+  vote.set_told(replicas_.juror().told().count());
+  vote.set_horizon(is_named ? 0 : replicas_.horizon().of_earlier_runs().count());
+
   // The proposer waits for this sync, and for those of other disks that may well be as slow.
-  replica->contest(is_rival ? began + kLongestSync : contested_until);
-  vote.set_granted(co_await context_.store.sync());
+  const Time began = context_.now();
+  const bool is_rival = from_wire(proposal.ballot()).incarnation != context_.self.incarnation;
+  std::vector<std::pair<Range, Epoch>> contested;
+  for (Replica* replica : voted) {
+    replicas_.save(*replica);
+    if (is_rival) {
+      replica->contest(began + kLongestSync);
+      contested.emplace_back(replica->config().range, replica->config().epoch);
+    }
+  }
+  // A late holder's disk may be the trouble, and its word that it has resigned needs none.
+  const bool is_own_suspension = proposal.edit().kind() == wire::Edit::SUSPEND &&
+                                 Incarnation{proposal.edit().holder()} == context_.self.incarnation;
+  vote.set_granted(!is_own_suspension && co_await context_.store.sync());
   vote.set_unsaved(!vote.granted());
-  replica = replicas_.at(current);
-  if (is_rival && replica != nullptr && replica->contested_until() == began + kLongestSync) {
-    replica->contest(contested_until + (2 * (context_.now() - began)));
+  const Time free_at = began + context_.runtime.random.jitter(kProposerGrace) + (2 * (context_.now() - began));
+  for (const auto& [range, epoch] : contested) {
+    if (Replica* replica = replicas_.at(range, epoch);
+        replica != nullptr && replica->contested_until() == began + kLongestSync) {
+      replica->contest(free_at);
+    }
   }
   co_return vote;
 }

@@ -13,6 +13,11 @@ class Acceptor {
 
  private:
   Task<wire::Vote> vote(wire::Proposal proposal);
+  // These return the replica if it takes part, and otherwise put the reason in the vote.
+  Replica* open_to(const wire::Proposal& proposal, const wire::RangeEpoch& at, wire::Vote& vote);
+  Replica* vote_on_value(const wire::Proposal& proposal, wire::Vote& vote);
+  Replica* vote_on_edit(const wire::Proposal& proposal, const wire::RangeEpoch& at, wire::Vote& vote);
+  uint64_t room_to_stand_in() const;
 
   Context& context_;
   Replicas& replicas_;

@@ -6,6 +6,7 @@
 
 #include "dht/common_wire.h"
 #include "dht/consensus/lone_copies.h"
+#include "dht/wire_time.h"
 
 namespace mosaic::dht {
 namespace {
@@ -15,6 +16,8 @@ using Need = ControlAccount::Need;
 constexpr Duration kFirstRetry = 20ms;
 // A claim takes up to 22 bytes.
 constexpr int kMaxClaimsInMessage = 4096;
+// With each beat.
+constexpr int kDelaysFadeBy = 16;
 
 Duration end_of(const auto& message, int promise) {
   return Duration(promise < message.dated_size() && message.dated(promise) ? message.lease_end() : 0);
@@ -39,7 +42,8 @@ Leases::Leases(Context& context, Replicas& replicas, Probes& probes, LoadExchang
 
 void Leases::beat() {
   const Time now = context_.now();
-  hear(context_.self.contact(), context_.own_strikes(), loads_.own());
+  hear(context_.self.contact(), context_.strain_for(context_.self.incarnation), loads_.own());
+  choose_margin();
 
   Round round;
   Round extras;
@@ -60,7 +64,6 @@ void Leases::beat() {
                         neighbours_.has_queues());
   context_.rpc.set_peer_count(context_.directory.peer_count());
   context_.rpc.set_machines(std::move(machines));
-  std::ignore = take_new_suspects();
   send(std::move(round), std::move(extras), Need::evidence);
   if (!caller_ && next_retry_ < now) {
     next_retry_ = now + neighbours_.stretch(kAskWitnessesAfter);
@@ -89,12 +92,6 @@ void Leases::add_routine_claims(Round& round, Round& extras, Replica& replica) {
         const bool is_routine = makes_majority || now >= neighbours_[member].called_at + kLongestCallGap;
         claim(is_routine ? round : extras, replica, member.peer.contact());
       }
-      if (!replica.leads() && &member == config.first_holder() && unanswered < kLease) {
-        probe_first_holder(member.peer);
-      }
-    }
-    if (is_in_dispute(config, neighbours_, context_.self.incarnation, now)) {
-      time_all_voters(extras, replica);
     }
     if (now - replica.last_contact() < kOrphanedAfter) {
       return;
@@ -115,33 +112,28 @@ void Leases::add_routine_claims(Round& round, Round& extras, Replica& replica) {
   }
 }
 
-// Batches try the lines of all the other holders. A first holder that gets no large write looks idle to all but the one
-// that a writer has asked about it.
-void Leases::probe_first_holder(const PeerInfo& first) {
-  const auto accuses = [&](const auto& entry) {
-    const wire::Strikes::Count& count = count_of(entry.second.said, first.incarnation);
-    return count.line() + count.batches() > 0;
-  };
-  const bool may_hold_up_writes = context_.has_teams() ? context_.now() < neighbours_[first.incarnation].suspect_until
-                                                       : !neighbours_.is_idle(context_.now());
-  if (may_hold_up_writes || std::ranges::any_of(neighbours_.all(), accuses)) {
-    probes_.probe_if_due(first);
+void Leases::choose_margin() {
+  const Duration overslept = context_.now() - std::exchange(last_beat_, context_.now()) - kHeartbeatInterval;
+  for_delays_ = std::min(std::max(for_delays_ - (for_delays_ / kDelaysFadeBy), 2 * overslept), kLease);
+  Duration round_trip{};
+  for (const auto& [run, known] : neighbours_.all()) {
+    round_trip = std::max(round_trip, known.heard > last_beat_ - kListenFor ? known.round_trip : 0s);
   }
+  const bool has_queues = neighbours_.has_queues() || neighbours_.is_busy(last_beat_);
+  margin_ = has_queues ? kLease : std::min(kLeastMargin + (2 * round_trip) + for_delays_, kLease);
 }
 
-// Only heartbeats show the transport that some paths have no queue.
-void Leases::time_all_voters(Round& round, Replica& replica) {
-  for (const Member& member : replica.config().members) {
-    if (!member.votes || member.suspended || member.peer == context_.self) {
-      continue;
-    }
-    if (!member.holds()) {
-      claim(round, replica, member.peer.contact());
-    }
-    if (unanswered_for(member) < kLease) {
-      probes_.probe_if_due(member.peer);
-    }
-  }
+// The end of an unasked promise lies a beat further from the holder's last sign of life. A majority's is the earliest
+// of the four, so in a team each holder calls somebody: the lowest calls all, and the others call in a ring.
+bool Leases::calls(const Config& config, Incarnation other) {
+  const Incarnation self = context_.self.incarnation;
+  const auto rank = [&](Incarnation run) {
+    return std::ranges::count_if(
+        config.members, [run](const Member& member) { return member.holds() && member.peer.incarnation < run; });
+  };
+  const bool closes_ring = config.holder_count() == kHolders && context_.has_teams() &&
+                           rank(std::min(self, other)) == 1 && rank(std::max(self, other)) == kHolders - 1;
+  return (self < other) != closes_ring;
 }
 
 // With a smaller majority the lease would not miss a silent holder, and so nothing else would.
@@ -149,7 +141,6 @@ bool Leases::can_listen_to(const Replica& replica, size_t member) const {
   const Member& voter = replica.config().members[member];
   const Neighbour& caller = neighbours_[voter];
   return caller.promised_from && voter.holds() && !caller.unanswered_since &&
-         neighbours_.last_beat() >= caller.suspect_until &&
          neighbours_.last_beat() < *caller.promised_from + kListenFor &&
          replica.granted_at(member) >= caller.promised_from && replica.config().majority() >= kHolders &&
          neighbours_.stretch(kListenFor) < kTrustedLease;
@@ -159,9 +150,9 @@ void Leases::claim(Round& round, Replica& replica, transport::Contact to) {
   const Config& config = replica.config();
   const Incarnation self = context_.self.incarnation;
   if (to.incarnation == self) {
-    if (const Time now = context_.now(); !replica.outdated() && replica.promise(self, now)) {
-      replica.count_grant(self, now);
-      replica.count_end(self, replica.dates_promises() ? replicas_.end_of_promise(now) : 0s);
+    const Duration end = replicas_.end_of_promise(context_.now(), kHeartbeatInterval + margin_);
+    if (!replica.outdated() && replica.promise(self, end)) {
+      replica.count_grant(self, context_.now(), replica.dates_promises() ? end : 0s);
     }
     return;
   }
@@ -178,19 +169,26 @@ void Leases::claim(Round& round, Replica& replica, transport::Contact to) {
   const Neighbour& asker = neighbours_[listener.incarnation];
   heartbeat.set_listener(static_cast<uint64_t>(listener.incarnation));
   heartbeat.set_stamp(asker.stamp);
-  heartbeat.add_promises(self < listener.incarnation && asker.replied_at && !replica.outdated() &&
-                         replica.promise(listener.incarnation, *asker.replied_at));
-  heartbeat.add_dated(replica.dates_promises());
-  if (asker.replied_at && self < listener.incarnation) {
-    heartbeat.set_lease_end(replicas_.end_of_promise(*asker.replied_at).count());
+  const bool offers = asker.replied_at && !replica.outdated() && calls(config, listener.incarnation);
+  if (offers && heartbeat.lease_end() == 0) {
+    heartbeat.set_lease_end(
+        replicas_.end_of_promise(*asker.replied_at, (2 * kHeartbeatInterval) + asker.margin).count());
   }
+  heartbeat.add_promises(offers && replica.promise(listener.incarnation, Duration(heartbeat.lease_end())));
+  heartbeat.add_dated(replica.dates_promises());
 }
 
 Time Leases::short_from(const Replica& replica) const {
+  if (!replica.holds() || replica.outdated() || replica.resigned()) {
+    return Time::max();
+  }
   const Duration usual_age = caller_ ? kListenFor : neighbours_.stretch(kHeartbeatInterval + kAskWitnessesAfter);
-  return replica.holds() && !replica.outdated() && !replica.resigned()
-             ? replica.lease_until() - kTrustedLease + std::min(usual_age, kListenFor)
-             : Time::max();
+  const Time old_from = replica.lease_until() - kTrustedLease + std::min(usual_age, kListenFor);
+  // Once the end has passed, the next beat is soon enough.
+  const Duration left = replica.lease_end() - context_.rpc.shared_clock().now();
+  return left > 0s && replica.dates_promises() && margin_ < kLease
+             ? std::min(old_from, context_.now() + left - neighbours_.stretch(kRenewBeforeEnd))
+             : old_from;
 }
 
 // The next heartbeats put the timer off again, so it wakes nobody while all is well.
@@ -224,55 +222,9 @@ void Leases::renew_short_leases() {
       }
     }
   }
+  for_delays_ += round.empty() ? 0s : kRenewBeforeEnd / 2;
   send({}, std::move(round), Need::lease);
   watch_leases();
-}
-
-void Leases::suspect(Incarnation neighbour) {
-  const auto found = neighbours_.all().find(neighbour);
-  if (found != neighbours_.all().end() && !neighbours_.is_busy(context_.now())) {
-    found->second.suspect_until = context_.now() + kListenFor;
-    follow_up_soon();
-  }
-}
-
-void Leases::follow_up_soon() {
-  follow_up_.set(context_.now(), [this] { follow_up(); });
-}
-
-std::map<Incarnation, bool> Leases::take_new_suspects() {
-  std::map<Incarnation, bool> suspects;
-  for (auto& [run, neighbour] : neighbours_.all()) {
-    const size_t evidence = std::min(neighbour.line.size(), kStrikesOnLine);
-    const bool is_suspect = context_.now() < neighbour.suspect_until;
-    if (evidence > neighbour.strikes_told || (is_suspect && !neighbour.told_as_suspect)) {
-      suspects[run] = evidence > neighbour.strikes_told;
-    }
-    neighbour.strikes_told = evidence;
-    neighbour.told_as_suspect = is_suspect;
-  }
-  return suspects;
-}
-
-void Leases::follow_up() {
-  const std::map<Incarnation, bool> suspects = take_new_suspects();
-  // Unless writes may be waiting for a verdict, and this peer would be one of its judges, the next beat will do.
-  if (suspects.empty() || neighbours_.is_idle(context_.now()) || context_.rpc.is_congested()) {
-    return;
-  }
-  Round round;
-  for (auto& [first, replica] : replicas_.all()) {
-    const auto holders = std::span(replica.config().members).first(replica.config().holder_count());
-    const bool has_news = std::ranges::any_of(holders, [&](const Member& holder) {
-      return suspects.contains(holder.peer.incarnation) && suspects.at(holder.peer.incarnation);
-    });
-    for (const Member& holder : holders) {
-      if (replica.holds() && holder.votes && (has_news || suspects.contains(holder.peer.incarnation))) {
-        claim(round, replica, holder.peer.contact());
-      }
-    }
-  }
-  send({}, std::move(round), Need::evidence);
 }
 
 void Leases::send(Round round, Round extras, Need need) {
@@ -303,7 +255,8 @@ Task<> Leases::exchange(Message message) {
                      kLease + neighbours_.excuse(neighbour.stall));
   neighbour.awaited_until = asked_at + neighbours_.stretch(heartbeat.deaf() ? kHeartbeatInterval : kAskWitnessesAfter);
   heartbeat.set_round_trip(std::max(neighbour.round_trip, 0us) / 1us);
-  *heartbeat.mutable_strikes() = context_.own_strikes();
+  heartbeat.set_margin_ms(to_wire_ms(margin_));
+  *heartbeat.mutable_strain() = context_.strain_for(to.incarnation);
   *heartbeat.mutable_load() = loads_.own();
   heartbeat.set_network_clock(context_.network_clock.seconds());
 
@@ -316,17 +269,17 @@ Task<> Leases::exchange(Message message) {
   Neighbour& replier = neighbours_.edit(reply->from, context_.now());
   replier.replied_at = replier.heard = context_.now();
   replier.stamp = answered.stamp();
+  replier.margin = answered.margin_ms() * 1ms;
   replier.round_trip = reply->round_trip;
   replier.unanswered_since.reset();
   replier.awaited_until = {};
-  hear({to.address, reply->from}, answered.strikes(), answered.load());
+  hear({to.address, reply->from}, answered.strain(), answered.load());
   context_.network_clock.hear(answered.network_clock());
   replicas_.adopt(answered.newer());
   for (int i = 0; i < heartbeat.claims_size(); ++i) {
     Replica* replica = replicas_.at(from_wire(heartbeat.claims(i).range()), heartbeat.claims(i).epoch());
     if (replica != nullptr && answered.verdicts(i) == wire::GRANTED) {
-      replica->count_grant(reply->from, asked_at);
-      replica->count_end(reply->from, end_of(answered, i));
+      replica->count_grant(reply->from, asked_at, end_of(answered, i));
       replica->note_contact(replier.heard);
     } else if (replica != nullptr && answered.verdicts(i) == wire::BEHIND) {
       replicas_.teach(to, *replica);
@@ -335,28 +288,21 @@ Task<> Leases::exchange(Message message) {
   watch_leases();
 }
 
-void Leases::hear(transport::Contact from, const wire::Strikes& strikes, const wire::Load& load) {
+void Leases::hear(transport::Contact from, const wire::Strain& strain, const wire::Load& load) {
   const Time now = context_.now();
   Neighbour& neighbour = neighbours_.edit(from.incarnation, now);
   neighbour.full_since = load.full() ? std::optional(neighbour.full_since.value_or(now)) : std::nullopt;
-  // A holder is judged by all the others, so each times it for itself once it has been late for one.
-  for (const wire::Strikes::Count& count : strikes.counts()) {
-    const Incarnation late{count.incarnation()};
-    if (count.line() > 0) {
-      suspect(late == context_.self.incarnation ? from.incarnation : late);
-    }
+  neighbour.said = strain;
+  neighbour.said_at = now;
+  if (strain.held_to() > 0) {
+    probes_.suspect(from.incarnation);
   }
-  // A queue may take seconds to grow, and should be timed by all when it is long enough for a strike.
-  if (strikes.busy() && context_.has_teams()) {
-    suspect(from.incarnation);
-  }
-  neighbours_.hear(from.incarnation, strikes, now);
   loads_.heard(from.address, load);
 }
 
 wire::HeartbeatReply Leases::answer(transport::Contact from, const wire::Heartbeat& heartbeat) {
   const Time now = context_.now();
-  hear(from, heartbeat.strikes(), heartbeat.load());
+  hear(from, heartbeat.strain(), heartbeat.load());
   context_.network_clock.hear(heartbeat.network_clock());
   Neighbour& caller = neighbours_.edit(from.incarnation, now);
   // A holder that can send but not receive stalls writes like a dead one, so it must count as silent.
@@ -364,6 +310,7 @@ wire::HeartbeatReply Leases::answer(transport::Contact from, const wire::Heartbe
   // Another run's clock has nothing to do with this one's.
   const bool is_for_this_run = Incarnation{heartbeat.listener()} == context_.self.incarnation;
   const Time asked_at = std::min(Time(Duration(heartbeat.stamp())), now);
+  const Duration end = replicas_.end_of_promise(now, kHeartbeatInterval + (heartbeat.margin_ms() * 1ms));
   wire::HeartbeatReply reply;
   for (int i = 0; i < heartbeat.claims_size(); ++i) {
     const Range range = from_wire(heartbeat.claims(i).range());
@@ -374,26 +321,27 @@ wire::HeartbeatReply Leases::answer(transport::Contact from, const wire::Heartbe
       continue;
     }
     if (is_for_this_run && i < heartbeat.promises_size() && heartbeat.promises(i)) {
-      replica->count_grant(from.incarnation, asked_at);
-      replica->count_end(from.incarnation, end_of(heartbeat, i));
+      replica->count_grant(from.incarnation, asked_at, end_of(heartbeat, i));
       caller.promised_from = asked_at;
     }
-    const bool granted = !heartbeat.deaf() && replica->promise(from.incarnation, now);
+    const bool granted = !heartbeat.deaf() && replica->promise(from.incarnation, end);
     if (granted) {
       replica->note_contact(now);
     }
     reply.add_verdicts(granted ? wire::GRANTED : wire::REFUSED);
   }
   if (caller.promised_from == asked_at && caller_) {
-    context_.rpc.note_call_from(from.address, heartbeat.round_trip() * 1us);
+    caller.round_trip = heartbeat.round_trip() * 1us;
+    context_.rpc.note_call_from(from.address, caller.round_trip);
   }
   if (from.incarnation == caller_ && context_.has_teams()) {
     metronome_.hear_leader();
   }
   watch_leases();
-  reply.set_lease_end(replicas_.end_of_promise(now).count());
+  reply.set_lease_end(end.count());
+  reply.set_margin_ms(to_wire_ms(margin_));
   reply.set_stamp(now.time_since_epoch().count());
-  *reply.mutable_strikes() = context_.own_strikes();
+  *reply.mutable_strain() = context_.strain_for(from.incarnation);
   *reply.mutable_load() = loads_.own();
   reply.set_network_clock(context_.network_clock.seconds());
   return reply;

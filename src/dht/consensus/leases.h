@@ -13,7 +13,7 @@ namespace mosaic::dht {
 // Heartbeats: one exchange with each neighbour renews the leases of all the ranges that the two share, shows who is
 // silent, and brings whichever of them is behind up to date.
 //
-// While all are on time, only the one of two holders with the lower incarnation calls. The other listens: its reply
+// While all are on time, only one of two holders calls. The other listens: its reply
 // asks for promises too, and the next heartbeat brings them.
 //
 // A beat calls as many voters as make a majority, passing over those that are late. Other calls are paid for.
@@ -32,11 +32,6 @@ class Leases {
   Future<> next_beat() { return metronome_.next_beat(); }
   // Asks every voter, soon, for the leases that are missing or about to end.
   void hurry();
-  // Another peer has found the neighbour late, so this one times it for itself, unless it is overloaded.
-  void suspect(Incarnation neighbour);
-  // Call it when a strike may have been counted. A verdict needs those of all the holders, so they are gathered and
-  // told at once, and not a beat for each step.
-  void follow_up_soon();
 
  private:
   struct Message {
@@ -50,22 +45,20 @@ class Leases {
     return neighbours_.unanswered_for(member.peer.incarnation, context_.now());
   }
   void add_routine_claims(Round& round, Round& extras, Replica& replica);
-  void probe_first_holder(const PeerInfo& first);
-  void time_all_voters(Round& round, Replica& replica);
+  // Whether this peer is the one that calls, and promises unasked.
+  bool calls(const Config& config, Incarnation other);
+  void choose_margin();
   // Whether the member's next heartbeat can be relied on to renew its promise in time.
   bool can_listen_to(const Replica& replica, size_t member) const;
   void claim(Round& round, Replica& replica, transport::Contact to);
-  // When the lease will be so old that a heartbeat must have gone missing.
+  // When the lease will be so old, or so near its end, that a heartbeat must have gone missing.
   Time short_from(const Replica& replica) const;
   void watch_leases();
   void renew_short_leases();
-  // Those that have become suspects since the last call, and for each whether this peer has new evidence to tell.
-  std::map<Incarnation, bool> take_new_suspects();
-  void follow_up();
   // Sends the round, and as many of the extras as the account pays for, to the quickest first.
   void send(Round round, Round extras, ControlAccount::Need need);
   Task<> exchange(Message message);
-  void hear(transport::Contact from, const wire::Strikes& strikes, const wire::Load& load);
+  void hear(transport::Contact from, const wire::Strain& strain, const wire::Load& load);
   wire::HeartbeatReply answer(transport::Contact from, const wire::Heartbeat& heartbeat);
 
   Context& context_;
@@ -75,11 +68,14 @@ class Leases {
   LoadExchange loads_;
   // The lowest of the neighbours that the last beat left to call.
   std::optional<Incarnation> caller_;
+  // How far this peer wants its ends to lie beyond their renewal, and the part of that for recent delays, which fades.
+  Duration margin_ = kLease;
+  Duration for_delays_{};
+  Time last_beat_ = context_.now();
   Time last_retry_{};
   Time next_retry_{};
   Duration retry_after_;
   Timer retry_;
-  Timer follow_up_{context_.clock()};
   Metronome metronome_;
   TaskScope tasks_;
 };

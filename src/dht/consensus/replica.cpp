@@ -9,14 +9,6 @@ constexpr Duration kCopyDatingInterval = 15min;
 // For a copy that was dated by a release which forgot deletions after an hour.
 constexpr Duration kFormerlyStaleAfter = 50min;
 
-bool keeps_holding(const wire::Successors& value, Incarnation holder) {
-  return std::ranges::all_of(value.configs(), [&](const wire::Config& successor) {
-    const Config config = from_wire(successor);
-    const std::optional<size_t> place = config.place_of(holder);
-    return place && config.members[*place].holds();
-  });
-}
-
 // Whether every majority of the successor's voters shares a run with every majority of the present ones.
 // See tests/models/succeeding.pml.
 bool majorities_meet(const Config& present, const Config& successor) {
@@ -55,8 +47,7 @@ wire::ReplicaNote migrated(wire::ReplicaNote note) {
 Replica::Replica(Config config, Incarnation self, Time now, std::optional<Replica> earlier)
     : config_(std::move(config)), place_(config_.place_of(self)), learned_at_(now), last_contact_(now) {
   for (const Member& member : config_.members) {
-    // Starting up, or learning of an epoch, counts as a fresh promise: a lease from before may still be running.
-    Tie tie{.tried_through = now, .promised_until = now + kLease};
+    Tie tie{.tried_through = now};
     known_since_.push_back(now);
     const std::optional<size_t> before = earlier ? earlier->config_.place_of(member.peer.incarnation) : std::nullopt;
     if (before && holds() == earlier->holds() && member.holds() == earlier->config_.members[*before].holds()) {
@@ -65,6 +56,12 @@ Replica::Replica(Config config, Incarnation self, Time now, std::optional<Replic
       tie.deletions_sent_to = earlier->ties_[*before].deletions_sent_to;
     }
     ties_.push_back(tie);
+  }
+  // Only the first holder calls witnesses, so a new one has not been silent.
+  const Member* former = earlier ? earlier->config_.first_holder() : nullptr;
+  if (const Member* first = config_.first_holder();
+      !holds() && first != nullptr && former != nullptr && first->peer != former->peer) {
+    known_since_.front() = now;
   }
   if (earlier) {
     noted_.set_copy_current_at(earlier->noted_.copy_current_at());
@@ -116,43 +113,26 @@ bool Replica::is_settled() const {
          });
 }
 
-std::vector<size_t> Replica::leases_ended_by(const wire::Proposal& proposal) const {
-  std::vector<size_t> dropped;
-  for (size_t i = 0; i < config_.members.size(); ++i) {
-    const Member& member = config_.members[i];
-    const Incarnation run = member.peer.incarnation;
-    const bool has_resigned = std::ranges::count(proposal.resigned(), static_cast<uint64_t>(run)) > 0;
-    // A filling holder answers nothing, whatever its lease. Nor does one that served until the epoch before,
-    // since a run goes from serving to filling only when it has itself found damage, and stopped answering.
-    if (member.role == Role::serving && !has_resigned && !keeps_holding(proposal.value(), run)) {
-      dropped.push_back(i);
-    }
-  }
-  return dropped;
-}
-
-Time Replica::withhold_leases(const wire::Proposal& proposal, Time earliest) {
-  Time free_at = earliest;
-  std::vector<Tie*> dropped;
-  for (const size_t i : leases_ended_by(proposal)) {
-    dropped.push_back(&ties_[i]);
-    free_at = std::max(free_at, ties_[i].promised_until);
-  }
-  // All wait for the last of them, or two live holders would renew in turn for ever.
-  for (Tie* tie : dropped) {
-    tie->withheld_until = free_at + kProposerGrace;
-  }
-  return free_at;
-}
-
-void Replica::vote(const wire::Proposal& proposal, wire::Vote& vote) {
-  *noted_.mutable_promised() = proposal.ballot();
-  if (proposal.has_value()) {
-    *noted_.mutable_accepted_ballot() = proposal.ballot();
-    *noted_.mutable_accepted() = proposal.value();
-  } else if (noted_.has_accepted()) {
+void Replica::promise_ballot(const wire::Ballot& ballot, wire::Vote& vote) {
+  *noted_.mutable_promised() = ballot;
+  if (noted_.has_accepted()) {
     *vote.mutable_accepted_ballot() = noted_.accepted_ballot();
     *vote.mutable_accepted() = noted_.accepted();
+  }
+}
+
+void Replica::accept(const wire::Ballot& ballot, const wire::Successors& value, wire::Vote& vote) {
+  *noted_.mutable_promised() = *noted_.mutable_accepted_ballot() = ballot;
+  *noted_.mutable_accepted() = value;
+  for (size_t place = 0; place < config_.members.size(); ++place) {
+    const int64_t end = ties_[place].promised_end.count();
+    vote.set_promised_until(std::max(vote.promised_until(), end));
+    if (!keeps_holding(value, config_.members[place].peer.incarnation)) {
+      vote.set_dropped_until(std::max(vote.dropped_until(), end));
+    }
+  }
+  if (holds() && !keeps_holding(value, me()->peer.incarnation)) {
+    resign();
   }
 }
 
@@ -166,45 +146,32 @@ bool Replica::may_be_heard() const {
 
 bool Replica::stands_by(Incarnation holder) const { return may_be_heard() && keeps_holding(noted_.accepted(), holder); }
 
-bool Replica::promise(Incarnation holder, Time heard) {
+bool Replica::promise(Incarnation holder, Duration end) {
   const std::optional<size_t> asker = config_.place_of(holder);
-  if (!stands_by(holder) || !asker || !config_.members[*asker].holds() || heard < ties_[*asker].withheld_until) {
+  if (!stands_by(holder) || !asker || !config_.members[*asker].holds()) {
     return false;
   }
-  ties_[*asker].promised_until = std::max(ties_[*asker].promised_until, heard + kLease);
+  ties_[*asker].promised_end = std::max(ties_[*asker].promised_end, dates_promises() ? end : 0s);
   return true;
 }
 
-void Replica::count_grant(Incarnation voter, Time asked_at) {
+void Replica::count_grant(Incarnation voter, Time asked_at, Duration end) {
   const std::optional<size_t> place = config_.place_of(voter);
   if (!place || !config_.members[*place].votes || resigned_) {
     return;
   }
-  std::optional<Time>& granted_at = ties_[*place].granted_at;
-  granted_at = std::max(granted_at.value_or(asked_at), asked_at);
-
-  std::vector<Time> grants;
+  Tie& granted = ties_[*place];
+  granted.granted_at = std::max(granted.granted_at.value_or(asked_at), asked_at);
+  granted.granted_end = std::max(granted.granted_end, end);
+  const auto is_of_a_majority = [this](const Tie& tie, auto Tie::* grant) {
+    return std::cmp_greater_equal(
+        std::ranges::count_if(ties_, [&](const Tie& other) { return other.*grant >= tie.*grant; }), config_.majority());
+  };
   for (const Tie& tie : ties_) {
-    if (tie.granted_at) {
-      grants.push_back(*tie.granted_at);
+    if (tie.granted_at && is_of_a_majority(tie, &Tie::granted_at)) {
+      holding_.lease_until = std::max(holding_.lease_until, *tie.granted_at + kTrustedLease);
     }
-  }
-  if (const size_t majority = config_.majority(); grants.size() >= majority) {
-    std::ranges::sort(grants, std::greater());
-    holding_.lease_until = std::max(holding_.lease_until, grants[majority - 1] + kTrustedLease);
-  }
-}
-
-void Replica::count_end(Incarnation voter, Duration end) {
-  const std::optional<size_t> place = config_.place_of(voter);
-  if (!place || !config_.members[*place].votes) {
-    return;
-  }
-  ties_[*place].granted_end = std::max(ties_[*place].granted_end, end);
-  for (const Tie& tie : ties_) {
-    const size_t as_late =
-        std::ranges::count_if(ties_, [&](const Tie& other) { return other.granted_end >= tie.granted_end; });
-    if (as_late >= config_.majority()) {
+    if (is_of_a_majority(tie, &Tie::granted_end)) {
       holding_.lease_end = std::max(holding_.lease_end, tie.granted_end);
     }
   }

@@ -74,13 +74,10 @@ class Replica {
   std::optional<wire::Successors> accepted() const {
     return noted_.has_accepted() ? std::optional(noted_.accepted()) : std::nullopt;
   }
-  // The members whose leases must end before the proposal's value is accepted.
-  std::vector<size_t> leases_ended_by(const wire::Proposal& proposal) const;
-  // Stops renewing those, and returns when the last promise to them runs out, or `earliest` if that is later.
-  Time withhold_leases(const wire::Proposal& proposal, Time earliest);
-  // Promises the ballot, and accepts the value if there is one. The vote may be granted once the note is synced.
-  // REQUIRES: the ballot is no lower than `promised`, and the time that `withhold_leases` returns has come.
-  void vote(const wire::Proposal& proposal, wire::Vote& vote);
+  // The two phases. The vote may be granted once the note is synced. A holder that accepts its own drop resigns.
+  // REQUIRES: the ballot is no lower than `promised`.
+  void promise_ballot(const wire::Ballot& ballot, wire::Vote& vote);
+  void accept(const wire::Ballot& ballot, const wire::Successors& value, wire::Vote& vote);
   // This peer is no member, but agrees that the next epoch may name it. Save the note.
   void consent() { noted_.set_consented(true); }
   bool consented() const { return noted_.consented(); }
@@ -93,12 +90,12 @@ class Replica {
   // Whether this voter may renew the holder's lease and confirm its reads. Once it has accepted a successor, that must
   // keep the holder, and be unable to end without one of any majority of the present voters.
   bool stands_by(Incarnation holder) const;
-  // Whether this voter promises the holder not to drop it until kLease after its asking was `heard`.
-  bool promise(Incarnation holder, Time heard);
-  void count_grant(Incarnation voter, Time asked_at);
+  // Whether this voter renews the holder's lease. If it `dates_promises`, its vote will then cover that end.
+  bool promise(Incarnation holder, Duration end);
+  // `end` is zero for a promise without one.
+  void count_grant(Incarnation voter, Time asked_at, Duration end);
   // Whether its promises may state an end by the SharedClock. A vote hands on only those that came before it.
   bool dates_promises() const { return place_ && !noted_.has_accepted(); }
-  void count_end(Incarnation voter, Duration end);
   // The latest that a majority of one epoch's voters have each stated.
   Duration lease_end() const { return holding_.lease_end; }
   // Whether no later voters can have been told a time without some of any majority of the present ones.
@@ -107,7 +104,7 @@ class Replica {
   Time lease_until() const { return holding_.lease_until; }
   // In this epoch. Below zero while it has one.
   Duration without_lease_for(Time now) const { return now - std::max(lease_until(), learned_at_); }
-  // Gives up the lease for the rest of the epoch, so that this holder can be dropped at once.
+  // Gives up the lease for the rest of the epoch, so that no write need wait for its end.
   void resign();
   bool resigned() const { return resigned_; }
   // Even if nothing changes. A holder that has resigned serves nothing until then. A consent binds until then too, even
@@ -174,10 +171,8 @@ class Replica {
     Time tried_through{};
     // How far a suspended member has been sent the deletions of later batches.
     RecentWrites::Place deletions_sent_to;
-    // This peer accepts no proposal that drops the member before then.
-    Time promised_until{};
-    // A proposal to drop the member is waiting, so it gets no new promise before then.
-    Time withheld_until{};
+    // The latest end that this peer has promised the member.
+    Duration promised_end{};
     // When this peer asked for the last promise that the member gave it.
     std::optional<Time> granted_at;
     // The latest end that the member has stated.

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "dht/common_wire.h"
+#include "dht/consensus/edit.h"
 #include "dht/consensus/lone_copies.h"
 #include "dht/directory/peer_table.h"
 #include "dht/era.h"
@@ -31,6 +32,12 @@ Replicas::Replicas(Context& context, std::function<void(Replica&, const std::opt
     : context_(context), on_change_(std::move(on_change)) {
   load_notes();
   context_.rpc.serve(method::kLearn, [this](transport::Request request) { tasks_.spawn(learn(std::move(request))); });
+  context_.rpc.serve(method::kLearnEdit, [this](const transport::Request& request) {
+    if (wire::DecidedEdit decided; decided.ParseFromString(request.body)) {
+      adopt(decided);
+      request.reply({});
+    }
+  });
   context_.store.on_loss([this](Range lost) {
     for (auto& [first, replica] : replicas_) {
       if (replica.config().range.overlaps(lost)) {
@@ -104,6 +111,16 @@ std::vector<const Replica*> Replicas::overlapping(Range range) const {
 void Replicas::adopt(const wire::Configs& configs) {
   for (const wire::Config& config : configs.configs()) {
     adopt(from_wire(config));
+  }
+}
+
+void Replicas::adopt(const wire::DecidedEdit& decided) {
+  for (const wire::RangeEpoch& ended : decided.edit().ranges()) {
+    const Replica* replica = at(from_wire(ended.range()), ended.epoch());
+    if (std::optional<Config> next = replica != nullptr ? edited(replica->config(), decided.edit()) : std::nullopt) {
+      next->times = from_wire(decided.times());
+      adopt(*next);
+    }
   }
 }
 
@@ -221,7 +238,8 @@ std::optional<Replica> Replicas::carve(Range range) {
 
 Replica& Replicas::install(Replica replica) {
   context_.network_clock.hear(replica.latest_date());
-  context_.rpc.shared_clock().hear(replica.config().times.decided_at);
+  const Config::Times& times = replica.config().times;
+  context_.rpc.shared_clock().hear(std::max(times.told, times.promised_until - kLease));
   const Key first = replica.config().range.first;
   return replicas_.emplace(first, std::move(replica)).first->second;
 }
@@ -379,18 +397,25 @@ void Replicas::announce(const wire::Configs& configs, std::vector<PeerInfo> othe
   adopt(configs);
   const std::string body = configs.SerializeAsString();
   for (const transport::Contact& contact : contacts(others)) {
-    tasks_.spawn(tell(contact, body));
+    tasks_.spawn(tell(contact, method::kLearn, body));
   }
+}
+
+void Replicas::announce(const wire::DecidedEdit& decided, const std::vector<PeerInfo>& members) {
+  for (const transport::Contact& contact : contacts(members)) {
+    tasks_.spawn(tell(contact, method::kLearnEdit, decided.SerializeAsString()));
+  }
+  adopt(decided);
 }
 
 void Replicas::teach(transport::Contact contact, const Replica& replica) {
   wire::Configs configs;
   *configs.add_configs() = to_wire(replica.config());
-  tasks_.spawn(tell(contact, configs.SerializeAsString()));
+  tasks_.spawn(tell(contact, method::kLearn, configs.SerializeAsString()));
 }
 
-Task<> Replicas::tell(transport::Contact contact, std::string configs) {
-  co_await context_.rpc.call(contact, method::kLearn, std::move(configs), {.timeout = kLearnTimeout});
+Task<> Replicas::tell(transport::Contact contact, transport::Method method, std::string news) {
+  co_await context_.rpc.call(contact, method, std::move(news), {.timeout = kLearnTimeout});
 }
 
 std::vector<transport::Contact> Replicas::contacts(const std::vector<PeerInfo>& peers) const {
@@ -428,11 +453,11 @@ std::optional<Duration> Replicas::lease_end(Key key) const {
   return can_answer(key) ? std::optional(containing(key)->lease_end()) : std::nullopt;
 }
 
-Duration Replicas::end_of_promise(Time heard) {
+Duration Replicas::end_of_promise(Time heard, Duration length) {
   if (!replicas_.empty()) {
     horizon_.keep_ahead();
   }
-  return std::min(context_.rpc.shared_clock().at(heard) + kLease, horizon_.synced());
+  return std::min(context_.rpc.shared_clock().at(heard) + std::min(length, kLease), horizon_.synced());
 }
 
 // A peer without a seat is no juror, and its folder must stay as new as it is.
@@ -444,7 +469,7 @@ std::optional<JurySeats::Seat> Replicas::seat_at(Key key) const {
     return std::nullopt;
   }
   const Config& config = replica->config();
-  Seat seat{config.range, config.epoch, config.rebuild, config.times.decided_at, {}};
+  Seat seat{config.range, config.epoch, config.rebuild, config.times.told, {}};
   for (const Member& member : config.members) {
     seat.voters.insert(seat.voters.end(), member.votes ? 1 : 0, {member.peer.id, member.peer.contact()});
   }

@@ -29,8 +29,9 @@ class Replicas : public ReplicaView, public JurySeats {
   const std::map<Key, Replica>& all() const { return replicas_; }
   Lineage& lineage() { return lineage_; }
   Horizon& horizon() { return horizon_; }
-  // Of a lease whose promise runs from that moment.
-  Duration end_of_promise(Time heard);
+  const Juror& juror() const { return juror_; }
+  // Of a lease that is asked for until `length` after that moment.
+  Duration end_of_promise(Time heard, Duration length);
   OverruledCopies& overruled() { return overruled_; }
   Replica* containing(Key key);
   const Replica* containing(Key key) const;
@@ -43,6 +44,7 @@ class Replicas : public ReplicaView, public JurySeats {
   void adopt(const wire::Configs& configs);
   // Adopts the configurations, and tells their members and `others`.
   void announce(const wire::Configs& configs, std::vector<PeerInfo> others);
+  void announce(const wire::DecidedEdit& decided, const std::vector<PeerInfo>& members);
   // Tells a peer that is behind.
   void teach(transport::Contact contact, const Replica& replica);
   // For a message that names an epoch other than the newest known: adds to `newer` what its sender lacks, up to a
@@ -72,6 +74,7 @@ class Replicas : public ReplicaView, public JurySeats {
 
   bool can_answer(Key key) const override;
   Future<std::vector<Key>> confirm(std::vector<Key> keys) override { return confirmer_.confirm(std::move(keys)); }
+  bool is_past_its_end(Key key) const override { return lease_end(key) <= context_.rpc.shared_clock().now(); }
   bool is_long_unable(Key key) const override;
   std::optional<Duration> lease_end(Key key) const override;
   uint32_t admissions() const override { return admissions_; }
@@ -81,6 +84,8 @@ class Replicas : public ReplicaView, public JurySeats {
 
  private:
   std::vector<const Replica*> overlapping(Range range) const;
+  // For the ranges that this peer knows in those very epochs. It is taught the others.
+  void adopt(const wire::DecidedEdit& decided);
   void adopt_if_newer(const Config& config);
   // Call it before adopting the configuration.
   void note_copies_overruled_by(const Config& config);
@@ -101,7 +106,7 @@ class Replicas : public ReplicaView, public JurySeats {
   void set_leftover(Replica& replica, bool is_leftover) const;
   // Replies only if the configurations are on disk.
   Task<> learn(transport::Request request);
-  Task<> tell(transport::Contact contact, std::string configs);
+  Task<> tell(transport::Contact contact, transport::Method method, std::string news);
 
   Context& context_;
   std::function<void(Replica&, const std::optional<Config>&)> on_change_;

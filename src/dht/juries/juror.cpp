@@ -21,7 +21,6 @@ Juror::Juror(transport::Rpc& rpc, JurySeats& seats) : time_(rpc.shared_clock()),
 
 Task<> Juror::take_telling(Summons summons, std::function<void(std::string)> reply) {
   if (co_await seats_.remember(summons.to_tell)) {
-    // Votes state the shared time.
     time_.hear(summons.to_tell);
     told_ = std::max(told_, summons.to_tell);
     reply(testify(summons, &JurySeats::Seat::may_be_told).bytes());
@@ -46,7 +45,7 @@ Testimony Juror::testify(const Summons& summons, bool JurySeats::Seat::* counts)
       if (digest != digest_of(seat->voters)) {
         item.voters = seat->voters;
       }
-      testimony.latest = std::max(testimony.latest, seat->decided_at);
+      testimony.latest = std::max(testimony.latest, seat->told);
     }
   }
   return testimony;

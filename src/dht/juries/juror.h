@@ -18,7 +18,7 @@ class JurySeats {
     Epoch epoch = 0;
     uint64_t rebuild = 0;
     // See Config::Times.
-    Duration decided_at{};
+    Duration told{};
     std::vector<JuryVoter> voters;
     // This very run is one of them, and no later voters can have been told without some of these.
     bool may_be_heard = false;
@@ -36,6 +36,9 @@ class JurySeats {
 class Juror {
  public:
   Juror(transport::Rpc& rpc, JurySeats& seats);
+
+  // The latest time that this run has taken, for any jury. Its votes state it.
+  Duration told() const { return told_; }
 
  private:
   Task<> take_telling(Summons summons, std::function<void(std::string)> reply);

@@ -3,7 +3,6 @@
 #include <functional>
 #include <map>
 #include <optional>
-#include <vector>
 
 #include "dht/config.h"
 #include "dht/timing.h"
@@ -31,89 +30,58 @@ struct Neighbour {
   Duration round_trip{};
   // When this peer sent the reply that the neighbour's last promises were for.
   std::optional<Time> promised_from;
+  // How far it wants its ends to lie beyond their renewal.
+  Duration margin{};
 
-  // Another peer has found it late, so this one times it for itself.
-  Time suspect_until{};
-  // What the other holders were last told of it.
-  bool told_as_suspect = false;
-  size_t strikes_told = 0;
-
-  // This peer's strikes against it, oldest first, and the longest that a late reply has taken, which fades.
-  std::vector<Time> line;
-  std::vector<Time> batches;
+  // When it last kept a call waiting, and the longest that a late reply has taken, which fades.
+  Time late_at = Time::min();
   Duration stall{};
-  // Its own strikes against others.
-  wire::Strikes said;
+  wire::Strain said;
   Time said_at = Time::min();
-  // Since when it has been saying that it is congested.
-  Time busy_since = Time::max();
+  Time next_inquest{};
+  Time refereed_at = Time::min();
+  Time found_late_at = Time::min();
 
-  // Probes and trials.
-  Time next_probe{};
-  Time probe_passed_at = Time::min();
-  Time next_sync_probe{};
-  Time sync_probe_passed_at = Time::min();
-  Duration least_round_trip = kStrikeLife;
+  // Trials.
+  Duration least_round_trip = kLongestReply;
   Time trial_answered_at = Time::min();
   Time on_time_since{};
   Time line_clear_since{};
-  // When it had last been on time for kStrikeLife.
+  // When a reply was last lost or queued on the way, which a peer that merely stalls does not cause.
+  Time line_failed_at = Time::min();
+  // When it had last been on time for kSteadyAfter.
   Time kept_up_at{};
 
   // That time on the way, unless it is long ago.
-  Duration recent_round_trip(Time now) const { return replied_at > now - kStrikeLife ? round_trip : 0s; }
-  // For how long it has answered trials with no strike or queue. Nothing if it has lately answered none.
+  Duration recent_round_trip(Time now) const { return replied_at > now - kLongestReply ? round_trip : 0s; }
+  // For how long it has answered trials without being late or having a queue. Nothing if it has lately answered none.
   std::optional<Duration> on_time_for(Time now) const {
-    return now < trial_answered_at + kStrikeLife ? std::optional(now - on_time_since) : std::nullopt;
+    return now < trial_answered_at + kLongestReply ? std::optional(now - on_time_since) : std::nullopt;
   }
   // The same, however late the trials' answers were. Only heartbeats count, which wait for no disk.
   Duration line_clear_for(Time now) const { return on_time_for(now) ? now - line_clear_since : 0s; }
 };
 
-// A time without a break in which one of two peers had strikes against the other.
-struct Spell {
-  Time from = Time::max();
-  Time until = Time::min();
-  // The last strike was counted then, or later.
-  Time struck_at = Time::min();
-};
-
-// One lost heartbeat is no sign of anything.
-inline constexpr size_t kStrikesOnLine = 2;
-
-const wire::Strikes::Count& count_of(const wire::Strikes& strikes, Incarnation run);
-
-// The record of who is slow or silent. It sends nothing and decides nothing. A peer counts a strike against a neighbour
-// for each late heartbeat, probe, trial or batch, and heartbeats carry the counts to the other holders.
+// The record of who is slow or silent. It sends nothing and decides nothing.
 class Neighbours {
  public:
   explicit Neighbours(Time now) : last_beat_(now), awake_since_(now) {}
 
-  // Runs when a verdict may have changed.
-  void on_news(std::function<void()> handler) { on_news_ = std::move(handler); }
+  // Runs when writes come after an idle time, which may change a verdict.
+  void on_demand(std::function<void()> handler) { on_demand_ = std::move(handler); }
 
   const std::map<Incarnation, Neighbour>& all() const { return all_; }
-  std::map<Incarnation, Neighbour>& all() { return all_; }
   // An empty record for a stranger.
   const Neighbour& operator[](Incarnation run) const;
   const Neighbour& operator[](const Member& member) const { return (*this)[member.peer.incarnation]; }
   Neighbour& edit(Incarnation run, Time now);
-  // The latest, or an empty one.
-  Spell spell_between(const Member& one, const Member& other) const;
 
   // Call it before each round of heartbeats. See Context::scale.
   void tick(Time now, bool is_congested, double scale = 0);
-  void strike(Incarnation run, std::vector<Time> Neighbour::* kind, Time now);
-  void hear(Incarnation speaker, const wire::Strikes& strikes, Time now);
   void note_round_trip(Duration took) { quickest_ = std::min(quickest_.value_or(took), took); }
-  // Every holder of a flush was late, so for a while it is chance which one is later.
-  void note_late_flush(Time now) { flushes_late_until_ = now + kStrikeLife; }
-  bool are_flushes_late(Time now) const { return now < flushes_late_until_; }
   // Writes are coming in, or are waiting for a neighbour.
   void note_demand(Time now);
 
-  // `held_to` is this peer's upload limit, if that has lately held it back.
-  wire::Strikes own_strikes(Time now, uint64_t held_to) const;
   // Time that this peer spent stalled counts in neither of these two.
   Duration unheard_for(const Member& member, Time now) const;
   Duration unanswered_for(Incarnation run, Time now) const;
@@ -126,23 +94,20 @@ class Neighbours {
   bool is_busy(Time now) const { return now < busy_until_; }
   // A wait that suits a quick network, with room for what even the quickest neighbour now takes.
   Duration stretch(Duration usual) const { return usual + (2 * round_trip_); }
-  bool is_large() const { return scale_ >= 1; }
   // Next to nothing in a small network.
   Duration scaled(Duration wait) const { return std::chrono::duration_cast<Duration>(scale_ * wait); }
   // A queue is no death. This is how much silence a recent overload explains, or a neighbour's recent `stall`.
   Duration excuse(Duration stall = {}) const;
   // Whether there is an overload, or one has just ended. Whatever can wait, should.
-  bool has_queues() const { return excuse() > kStrikeAfter; }
+  bool has_queues() const { return excuse() > kLateAfter; }
 
  private:
   // Of the neighbours that were lately heard, with this peer among them.
   bool do_most_have_queues(Time now) const;
   bool has_stalled(Time now) const { return now - last_beat_ > 2 * kHeartbeatInterval; }
 
-  std::function<void()> on_news_ = [] {};
+  std::function<void()> on_demand_ = [] {};
   std::map<Incarnation, Neighbour> all_;
-  // By the lower incarnation and the higher.
-  std::map<std::pair<Incarnation, Incarnation>, Spell> spells_;
   // The quickest of the last round of heartbeats, and of this one so far.
   Duration round_trip_{};
   std::optional<Duration> quickest_;
@@ -152,7 +117,6 @@ class Neighbours {
   Time last_beat_;
   Time awake_since_;
   Time busy_until_{};
-  Time flushes_late_until_{};
   Time idle_from_{};
 };
 

@@ -13,16 +13,12 @@ struct Evidence {
   const Neighbours& neighbours;
   const PeerInfo& self;
   Time now;
-  wire::Strikes own_strikes;
   Duration running_for = Duration::max();
   Duration congestion{};
-  uint64_t upload_limit = 0;
 };
 
 struct Standing {
-  // A holder that answers, but much later than the others do.
-  bool is_late = false;
-  // And there are writes for it to hold up, and no overload explains it.
+  // A holder that an inquest has just found late, while there are writes for it to hold up.
   bool is_slow = false;
   // Since it was last known to be there, less its Neighbours::excuse.
   Duration unheard{};
@@ -33,6 +29,8 @@ struct Standing {
   // See Neighbour.
   std::optional<Duration> on_time = std::nullopt;
   Time kept_up_at{};
+  // Its line has lately failed, and may only be clear for want of load.
+  bool has_bad_line = false;
 };
 
 struct RangeVerdict {
@@ -41,10 +39,8 @@ struct RangeVerdict {
   // How much longer than usual a member must be silent to count as dead. Zero unless the network is congested, all the
   // holders keep stalling, or no write is waiting and a stall is likely.
   Duration doubt{};
-  // This peer has lately been congested, or all lines or disks stall. Whatever can wait, should.
+  // This peer has lately been congested, or all the holders stall. Whatever can wait, should.
   bool all_are_late = false;
-  // How long a slow holder is borne, since its queue may be the first of an overload.
-  Duration reprieve{};
   // Since any holder was heard.
   Duration holders_unheard = Duration::max();
   // What to add to a wait that suits a quick network.
@@ -57,9 +53,5 @@ struct RangeVerdict {
 
 // A member's silence counts from its `known_since` at the earliest.
 RangeVerdict judge(const Config& config, std::span<const Time> known_since, const Evidence& evidence);
-
-// Whether there are strikes between this holder and another that answers. Then it times all the voters, since only the
-// others can show whose line is at fault.
-bool is_in_dispute(const Config& config, const Neighbours& neighbours, Incarnation self, Time now);
 
 }  // namespace mosaic::dht

@@ -86,14 +86,14 @@ void ConfigDraft::refill(size_t member) {
 void ConfigDraft::promote(size_t member) {
   if (Slot& slot = slots_[member]; slot.holds()) {
     slot.role = Role::serving;
+    slot.stands_in = false;
   }
 }
 
 void ConfigDraft::suspend(size_t member, bool is_relapse) {
-  release(member);
   Slot& slot = slots_[member];
-  slot.suspended = slot.awaited = true;
-  slot.suspensions = is_relapse ? slot.suspensions + 1 : 1;
+  slot.suspend(is_relapse);
+  slot.awaited = slot.suspended;
 }
 
 bool ConfigDraft::wants_back(size_t member) const {
@@ -156,13 +156,6 @@ void ConfigDraft::dismiss(size_t member, Absence absence) {
 }
 
 void ConfigDraft::retire(size_t member, bool retiring) { slots_[member].retiring = retiring && slots_[member].holds(); }
-
-void ConfigDraft::release(size_t member) {
-  Slot& slot = slots_[member];
-  slot.role = Role::witness;
-  slot.admitted = 0;
-  slot.retiring = false;
-}
 
 void ConfigDraft::hand_over(const std::vector<PeerInfo>& team) {
   for (size_t member = 0; member < slots_.size(); ++member) {

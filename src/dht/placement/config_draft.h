@@ -75,7 +75,7 @@ class ConfigDraft {
   // The holder is to be replaced, and serves until then.
   void retire(size_t member, bool retiring);
   // A retiring holder lets go, and stays on as a witness if one is needed.
-  void release(size_t member);
+  void release(size_t member) { slots_[member].release(); }
   // These peers are to be the holders, and the others serve until they do.
   void hand_over(const std::vector<PeerInfo>& team);
   // Any surplus retires.

@@ -209,7 +209,7 @@ void Loads::measure_own() {
   own_.set_settling(unreliable || settling);
   const Time back_since = std::max(context_.started_at, unreliable_until_ - unreliable_for_);
   own_.set_may_return(hopes_to_return() && !suspended && !may_be_replaced &&
-                      context_.now() >= back_since + kProbations.front());
+                      context_.now() >= back_since + kSteadyAfter);
   heard(context_.self.address, own());
 }
 
@@ -267,7 +267,8 @@ void Loads::heard(Address from, const wire::Load& load) {
 void Loads::epoch_changed(const Replica& replica, const std::optional<Config>& earlier) {
   const auto means_to_hold = [this](const Config& config) {
     const std::optional<size_t> place = config.place_of(context_.self.incarnation);
-    return place && (config.members[*place].suspended || config.members[*place].holds());
+    return place &&
+           (config.members[*place].suspended || (config.members[*place].holds() && !config.members[*place].stands_in));
   };
   const Time now = context_.now();
   if (earlier && means_to_hold(*earlier) && !means_to_hold(replica.config()) && now >= unreliable_until_ &&

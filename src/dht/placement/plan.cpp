@@ -18,7 +18,7 @@ Absence absence_after(Duration silence, const Situation& situation) {
 }
 
 void suspend(ConfigDraft& draft, size_t member, const Situation& situation) {
-  draft.suspend(member, situation.now - situation.replica.known_since(member) < kRelapseWithin);
+  draft.suspend(member, situation.is_relapse(member));
 }
 
 // Slow machines would otherwise take turns at being a range's second one, and copy it back and forth for ever.
@@ -31,8 +31,6 @@ std::vector<Candidate> no_worse_than(size_t holder, const Config& config, std::v
 }
 
 // A listed run that has lost nothing is enough to rebuild the range from, and so is the run that it left its copy to.
-// But once any other run of that peer holds the range, a disk that the listed one left may be an old one.
-// See tests/models/filling.pml.
 void list_new_runs(Config& next, const Survey& survey) {
   for (PeerInfo& listed : next.history | std::views::join) {
     for (const std::optional<wire::SurveyReply>& reply : survey.replies) {
@@ -40,20 +38,15 @@ void list_new_runs(Config& next, const Survey& survey) {
         listed = from_wire(reply->peer());
       }
     }
-    const auto is_another_run = [&](const Member& member) {
-      return member.holds() && member.peer.id == listed.id && member.peer.incarnation != listed.incarnation;
-    };
-    if (std::ranges::any_of(next.members, is_another_run)) {
-      listed.incarnation = Incarnation::unknown;
-    }
   }
+  next.unname_earlier_runs();
 }
 
 // Those that stay as holders, or are expected back from a suspension.
 std::vector<PeerInfo> team_of(const Config& config) {
   std::vector<PeerInfo> team;
   for (const Member& member : config.members) {
-    if ((member.holds() && !member.retiring) || member.suspended) {
+    if (member.is_of_team()) {
       team.push_back({.id = member.peer.id, .is_part_time = member.peer.is_part_time});
     }
   }
@@ -170,8 +163,7 @@ void Plan::note_absence(const Situation& situation, size_t place) {
     suspend(draft_, place, situation);
     std::erase(slow_, place);
   }
-  // A new epoch is a fresh promise to all its holders. Deciding one while a holder's death is not yet certain would
-  // stall writes for a second lease.
+  // An epoch that is decided while a holder's death is not yet certain would need another at once.
   is_premature_ |= member.holds() && !has_stopped && std::ranges::count(slow_, place) == 0;
   // Only the first holder listens for witnesses.
   const bool loses_vote =

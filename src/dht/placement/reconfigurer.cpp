@@ -21,6 +21,12 @@ constexpr Duration kSurveyGrace = 500ms;
 constexpr Duration kVoteTimeout = 3s;
 constexpr Duration kPrematureFor = kLease + kHeartbeatInterval;
 constexpr Duration kReadmittedWithin = 2 * kLease;
+// Two holders that come back together may outbid each other.
+constexpr int kTriesOfAnEdit = 3;
+// They fit a message.
+constexpr size_t kMostRangesInEdit = 4096;
+// A returner waits this long for its other ranges, so that one edit promotes it in all.
+constexpr Duration kCatchingUpTakes = 500ms;
 constexpr double kLoadOfUnreliable = 100;
 // A small network survives only as many deaths as its ranges have voters to spare, so each known peer is asked again.
 constexpr Duration kMissingVoterPause = 4s;
@@ -90,6 +96,7 @@ void Reconfigurer::review() {
   // Those that have waited longest are paid for first.
   std::multimap<Time, Situation> due;
   std::vector<Config> to_look_for;
+  Edits edits;
   for (const auto& [first, replica] : replicas_.all()) {
     if (replica.outdated() || !(replica.config().seat_of(context_.self) || replica.must_end_epoch(context_.leaving))) {
       continue;
@@ -112,11 +119,10 @@ void Reconfigurer::review() {
         to_look_for.push_back(replica.config());
       }
     }
-    if (efforts.under_way) {
+    if (efforts.under_way ||
+        (efforts.edits_tried < kTriesOfAnEdit && now >= replica.contested_until() && add_to_edit(seen, edits))) {
       continue;
     }
-    efforts.slow_holder_since =
-        seen.finds_another_slow() ? std::optional(efforts.slow_holder_since.value_or(now)) : std::nullopt;
     const Time when = std::max({seen.due(efforts), efforts.rest_until, replica.contested_until()});
     if (when <= now) {
       due.emplace(efforts.rest_until, seen);
@@ -134,6 +140,9 @@ void Reconfigurer::review() {
       to_attend.push_back(seen.config());
     }
   }
+  for (auto& [edit, ranges] : edits | std::views::values) {
+    tasks_.spawn(carry_out(std::move(edit), std::move(ranges)));
+  }
   for (Config& config : to_attend) {
     tasks_.spawn(attend(std::move(config), {}));
   }
@@ -142,9 +151,53 @@ void Reconfigurer::review() {
   }
 }
 
+bool Reconfigurer::add_to_edit(const Situation& seen, Edits& edits) {
+  // Among teams a suspension is no news, so a first holder gets its place back, or routes would name the wrong one.
+  const RouteTable& routes = context_.directory.routes();
+  const RouteRow* row = context_.has_teams() ? routes.find(seen.config().range.first) : nullptr;
+  const std::optional<wire::Edit> edit = seen.edit(row != nullptr ? routes.holders(*row) : std::span<const PeerId>());
+  if (!edit) {
+    return false;
+  }
+  auto& [shared, ranges] = edits[edit->SerializeAsString()];
+  shared = *edit;
+  if (ranges.size() == kMostRangesInEdit || (edit->kind() == wire::Edit::PROMOTE && is_catching_up())) {
+    review_soon(kCatchingUpTakes / 10);
+  } else {
+    ranges.push_back(seen.config());
+  }
+  return true;
+}
+
+bool Reconfigurer::is_catching_up() const {
+  return std::ranges::any_of(replicas_.all() | std::views::values, [this](const Replica& replica) {
+    return replica.holds() && replica.me()->role == Role::filling && !replica.filled() &&
+           context_.now() < replica.known_since(*replica.place()) + kCatchingUpTakes;
+  });
+}
+
+Task<> Reconfigurer::carry_out(wire::Edit edit, std::vector<Config> ranges) {
+  if (ranges.empty()) {
+    co_return;
+  }
+  for (const Config& config : ranges) {
+    Efforts& efforts = efforts_[{config.range, config.epoch}];
+    efforts.under_way = true;
+    ++efforts.edits_tried;
+  }
+  const std::vector<std::optional<Config>> decided = co_await proposer_.propose(ranges, std::move(edit), kVoteTimeout);
+  for (size_t range = 0; range < ranges.size(); ++range) {
+    efforts_[{ranges[range].range, ranges[range].epoch}].under_way = false;
+    if (decided[range]) {
+      report(ranges[range], as_value(*decided[range]), {});
+    }
+  }
+  review_soon();
+}
+
 // The first try is free. So are improvements outside an overload, since they have pauses of their own.
 bool Reconfigurer::affords_try(const Situation& seen, const Efforts& efforts) {
-  const bool is_improvement = seen.due({efforts.rest_until, Time::max(), efforts.slow_holder_since}) > seen.now;
+  const bool is_improvement = seen.due({efforts.rest_until, Time::max()}) > seen.now;
   const bool is_free = is_improvement ? !context_.neighbours.has_queues() : !efforts.has_failed;
   return is_free || context_.account.spend(ControlAccount::Need::epoch, kVoters);
 }
@@ -306,8 +359,7 @@ Task<std::optional<wire::Successors>> Reconfigurer::plan(Config config, Wish wis
     co_return std::nullopt;
   }
   loads_.note_repair(*replica, next.value_or(config));
-  wire::Successors value;
-  *value.add_configs() = to_wire(next.value_or(config));
+  wire::Successors value = as_value(next.value_or(config));
   value.mutable_configs(0)->set_epoch(config.epoch + 1);
   value.mutable_configs(0)->set_planned_at(context_.network_clock.seconds());
   co_return value;

@@ -35,6 +35,7 @@ class Reconfigurer {
     bool under_way = false;
     // A try has come to nothing, so the next is paid for.
     bool has_failed = false;
+    int edits_tried = 0;
     Time trying_since{};
     Duration routine_pause{};
     Time next_look_for_holders{};
@@ -43,6 +44,8 @@ class Reconfigurer {
     std::vector<PeerInfo> surveyed;
   };
   using EpochOfRange = std::pair<Range, Epoch>;
+  // By the edit's bytes.
+  using Edits = std::map<std::string, std::pair<wire::Edit, std::vector<Config>>>;
 
   Situation situation(const Replica& replica, const Evidence& evidence) const;
   void review();
@@ -56,6 +59,11 @@ class Reconfigurer {
   // be on the small side of a partition.
   Task<> look_for_holders(Config config);
 
+  // Takes the range into the edit that it needs, if any. Ranges that need the same one share it.
+  bool add_to_edit(const Situation& seen, Edits& edits);
+  // Whether this peer has just been taken back into some range, and is about to have caught up.
+  bool is_catching_up() const;
+  Task<> carry_out(wire::Edit edit, std::vector<Config> ranges);
   Task<> attend(Config config, Wish wish);
   Task<std::optional<wire::Successors>> plan(Config config, Wish wish, Duration grace, std::vector<PeerInfo>& dead);
   Task<std::vector<Candidate>> find_candidates(Config config, Survey survey, std::optional<Duration> grace);

@@ -31,9 +31,12 @@ void add_once(std::vector<PeerInfo>& peers, const PeerInfo& peer) {
 void SelfCheck::tick() {
   const Time now = context_.now();
   const auto replicas = replicas_.all() | std::views::values;
-  // In a large network lateness is no news. Only a suspension is, which stands for the routes that it would change.
-  if (!context_.has_teams() &&
-      std::ranges::any_of(replicas, [this](const Replica& replica) { return is_slow_in(replica); })) {
+  // In a large network lateness is no news. Only a suspension that lasts is, which stands for the routes that it would
+  // change.
+  const auto finds_late = [now](const Neighbour& other) {
+    return other.said.finds_late() && other.said_at > now - kMissedBeat;
+  };
+  if (!context_.has_teams() && std::ranges::any_of(context_.neighbours.all() | std::views::values, finds_late)) {
     slow_until_ = now + kConditionLingers;
   }
   if (context_.store.room_bytes() == 0) {
@@ -57,14 +60,23 @@ void SelfCheck::tick() {
   const bool is_news =
       !context_.has_teams() || now < context_.reaches_most_until || std::ranges::any_of(replicas, is_left_alone);
   // This need not linger, since a probation keeps it from flapping. Readers avoid the peer until it ends.
-  const bool is_suspended = std::ranges::any_of(
-      replicas, [](const Replica& one) { return one.place() && !one.outdated() && one.me()->suspended; });
+  const bool is_suspended = std::ranges::any_of(replicas, [this](const Replica& one) { return is_out_of(one); });
   context_.directory.declare(
       {.slow = is_suspended || now < slow_until_, .full = now < full_until_, .stalled = is_stalled() && is_news});
   context_.directory.declare_taking_writes_though_full(now < full_until_ && now >= refuses_writes_until_);
   const bool refills = std::ranges::any_of(replicas, [this](const Replica& one) { return is_refilling(one); });
   refilling_ticks_ = refills ? refilling_ticks_ + 1 : 0;
   context_.directory.declare_refilling(refilling_ticks_ >= kTicksOfLongFill);
+}
+
+bool SelfCheck::is_out_of(const Replica& replica) const {
+  if (!replica.place() || replica.outdated() || !replica.me()->suspended) {
+    return false;
+  }
+  // It may have heard of the epoch only just now.
+  const Duration lasted = std::max<Duration>(context_.now() - replica.known_since(*replica.place()),
+                                             (context_.network_clock.seconds() - replica.config().planned_at) * 1s);
+  return !context_.has_teams() || !replica.me()->votes || lasted >= kSteadyAfter;
 }
 
 // Only a large network's routes keep a holder that is expected back.
@@ -105,13 +117,6 @@ std::vector<PeerInfo> SelfCheck::behind_broken_paths() const {
     }
   }
   return peers;
-}
-
-bool SelfCheck::is_slow_in(const Replica& replica) const {
-  if (!replica.holds() || replica.outdated()) {
-    return false;
-  }
-  return replica.verdict(context_.evidence()).members[*replica.place()].is_late;
 }
 
 bool SelfCheck::lacks_holders(const Replica& replica) const {

@@ -34,7 +34,8 @@ class SelfCheck {
     std::vector<Member> heard_by_others{};
   };
 
-  bool is_slow_in(const Replica& replica) const;
+  // Whether it is suspended, and among teams not just for a stall.
+  bool is_out_of(const Replica& replica) const;
   bool is_refilling(const Replica& replica) const;
   bool lacks_holders(const Replica& replica) const;
   bool seems_held_up(const Replica& replica) const;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "dht/consensus/edit.h"
 #include "runtime/hash.h"
 
 namespace mosaic::dht {
@@ -28,7 +29,7 @@ Time Situation::due(const Tries& tries) const {
   if (!reaches_quorum(kHeartbeatInterval)) {
     return Time::max();
   }
-  if (replica.accepted() || replica.resigned()) {
+  if (replica.accepted() || replica.resigned() || (replica.holds() && !verdict.slow_holders().empty())) {
     return Time::min();
   }
   // Holders notice each other's deaths.
@@ -36,7 +37,7 @@ Time Situation::due(const Tries& tries) const {
     return now + (kOrphanedAfter - verdict.holders_unheard);
   }
   return std::min(replica.leads() ? due_as_first_holder(tries) : Time::max(),
-                  replica.me()->votes ? turn_to_suspend(tries) : turn_without_a_vote());
+                  replica.me()->votes ? turn_to_suspend() : turn_without_a_vote());
 }
 
 bool Situation::has_own_business() const {
@@ -51,20 +52,40 @@ bool Situation::has_own_business() const {
   return (me->role == Role::filling && replica.filled()) || (me->retiring && config().count(Role::filling) == 0);
 }
 
-bool Situation::finds_another_slow() const {
-  return replica.holds() && !verdict.members[*replica.place()].is_slow &&
-         std::ranges::any_of(verdict.members, &Standing::is_slow);
+std::optional<wire::Edit> Situation::edit(std::span<const PeerId> order) const {
+  if (!replica.holds() || replica.accepted() || replica.resigned() || is_leaving || replica.damaged() ||
+      replica.unfit() || !reaches_quorum(kHeartbeatInterval)) {
+    return std::nullopt;
+  }
+  for (const size_t place : places(config().members.size())) {
+    const Member& member = config().members[place];
+    wire::Edit edit;
+    edit.set_holder(static_cast<uint64_t>(member.peer.incarnation));
+    edit.set_planned_at(network_seconds);
+    if (verdict.members[place].is_slow) {
+      edit.set_kind(wire::Edit::SUSPEND);
+      edit.set_is_relapse(is_relapse(place));
+      return edit;
+    }
+    if (place == replica.place() && member.role == Role::filling && replica.filled() && member.suspensions > 0) {
+      edit.set_kind(wire::Edit::PROMOTE);
+      std::ranges::for_each(order, [&edit](PeerId id) { edit.add_order(static_cast<uint64_t>(id)); });
+    } else if (replica.leads() && may_return(place)) {
+      edit.set_kind(wire::Edit::TAKE_BACK);
+    }
+    if (edit.kind() != wire::Edit::NONE && edited(config(), edit)) {
+      return edit;
+    }
+  }
+  return std::nullopt;
 }
 
-Time Situation::turn_to_suspend(const Tries& tries) const {
+Time Situation::turn_to_suspend() const {
   const auto holders = std::span(verdict.members).first(config().holder_count());
   const Duration longest_silence = std::ranges::max(holders, {}, &Standing::unheard).unheard;
-  const auto turns_before_mine = std::ranges::count_if(holders.first(*replica.place()), [](const Standing& holder) {
-    return holder.unheard < 2 * kHeartbeatInterval && !holder.is_slow;
-  });
-  const Time for_slowness = tries.slow_holder_since ? *tries.slow_holder_since + verdict.reprieve : Time::max();
-  return std::min(for_slowness, now - longest_silence + silence_to_suspend()) +
-         (turns_before_mine * (kTurnToAct + verdict.slack));
+  const auto turns_before_mine = std::ranges::count_if(
+      holders.first(*replica.place()), [](const Standing& holder) { return holder.unheard < 2 * kHeartbeatInterval; });
+  return now - longest_silence + silence_to_suspend() + (turns_before_mine * (kTurnToAct + verdict.slack));
 }
 
 Time Situation::turn_without_a_vote() const {
@@ -132,8 +153,10 @@ bool Situation::may_return(size_t member) const {
     return false;
   }
   // The peers of one machine return one by one, since it may cope with only some of them.
-  const Duration probation = scatter(kProbations.at(std::min<size_t>(out.suspensions - 1, kProbations.size() - 1)), 1,
-                                     static_cast<uint64_t>(out.peer.id));
+  // A restart clears the count.
+  const size_t offences = std::max<size_t>(out.suspensions, 1) + (standing.has_bad_line ? 1 : 0);
+  const Duration probation =
+      scatter(kProbations.at(std::min(offences, kProbations.size()) - 1), 1, static_cast<uint64_t>(out.peer.id));
   return now - replica.known_since(member) >= probation && standing.on_time >= probation;
 }
 

@@ -12,8 +12,6 @@ struct Situation {
     Time rest_until{};
     // Improvements that found nobody to recruit are tried less and less often.
     Time next_routine{};
-    // Since when it has found another holder slow.
-    std::optional<Time> slow_holder_since;
   };
 
   const Replica& replica;
@@ -42,7 +40,10 @@ struct Situation {
 
   // When this peer should next plan an epoch, if nothing changes. Time::max() for never.
   Time due(const Tries& tries) const;
-  bool finds_another_slow() const;
+  // What it can do at once, without a survey. `order` is that of the holders in the route that others know.
+  std::optional<wire::Edit> edit(std::span<const PeerId> order) const;
+  // Whether the member has only lately become a holder, if it is one now.
+  bool is_relapse(size_t member) const { return now - replica.known_since(member) < kRelapseWithin; }
   // Whether a majority answers this peer's heartbeats in that time. A witness sends none, and assumes so.
   bool reaches_quorum(Duration within) const;
   // Only the first holder can tell these two.
@@ -60,7 +61,7 @@ struct Situation {
   // With a silent member. It differs from range to range.
   Duration usual_patience() const;
   bool has_own_business() const;
-  Time turn_to_suspend(const Tries& tries) const;
+  Time turn_to_suspend() const;
   // Such a holder hears only those that it asks for its lease, so it acts once all the voting ones are silent.
   Time turn_without_a_vote() const;
   // For what only the first holder watches: witnesses, suspended members and the range's shape.

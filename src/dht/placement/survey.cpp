@@ -165,7 +165,8 @@ Task<Survey> Surveyor::survey(Config config, std::optional<Duration> grace) {
     const bool has_restarted =
         member.holds() && context_.directory.peer(member.peer.id).value_or(member.peer) != member.peer;
     // A leaver is listed as gone, and acts on its own reply.
-    awaited.push_back(!grace || member.peer.id == context_.self.id ||
+    // It may also need a suspended member to take its place.
+    awaited.push_back(!grace || member.peer.id == context_.self.id || (context_.leaving && member.suspended) ||
                       !((late && !has_restarted) || is_spare || context_.directory.is_gone(member.peer.id)));
   }
 

@@ -134,8 +134,9 @@ ReadServer::Footing ReadServer::footing_for(std::span<const ServiceQuestion> que
   }
   for (const ServiceQuestion& asked : questions) {
     const ReadService* service = find(asked.service);
-    const std::optional<Duration> end =
-        service != nullptr && service->must_be_confirmed ? replicas_.lease_end(asked.question.key) : std::nullopt;
+    const std::optional<Duration> end = service != nullptr && needs_footing(*service, asked.question.key)
+                                            ? replicas_.lease_end(asked.question.key)
+                                            : std::nullopt;
     if (end && footing.note) {
       footing.note->end = std::min(footing.note->end, *end);
     } else if (end) {
@@ -143,6 +144,10 @@ ReadServer::Footing ReadServer::footing_for(std::span<const ServiceQuestion> que
     }
   }
   return footing;
+}
+
+bool ReadServer::needs_footing(const ReadService& service, Key key) const {
+  return service.must_be_confirmed || replicas_.is_past_its_end(key);
 }
 
 bool ReadServer::supports(const Footing& footing, Key key) const {
@@ -227,7 +232,8 @@ Verdict ReadServer::append_answer(const ServiceQuestion& asked, const Footing& f
   const Key key = asked.question.key;
   const ReadService* service = find(asked.service);
   const auto& withholds = withheld_[static_cast<size_t>(asked.service) % kServiceCount];
-  if (service != nullptr && !(withholds && withholds(key)) && (!service->must_be_confirmed || supports(footing, key))) {
+  if (service != nullptr && !(withholds && withholds(key)) &&
+      (!needs_footing(*service, key) || supports(footing, key))) {
     const size_t start = out.size();
     service->answer(key, asked.question.bytes, out);
     // Only now: a pause during the read could have outlasted the lease.

@@ -91,6 +91,7 @@ class ReadServer {
   void on_request(transport::Request request);
   Task<> recheck(transport::Request request);
   Footing footing_for(std::span<const ServiceQuestion> questions) const;
+  bool needs_footing(const ReadService& service, Key key) const;
   bool supports(const Footing& footing, Key key) const;
   bool should_answer_aside(std::span<const ServiceQuestion> questions);
   std::string answer(std::span<const ServiceQuestion> questions, bool first_run_is_prepared, const Footing& footing);

@@ -239,7 +239,7 @@ Config ForcedRecovery::rebuild(const Config& config, Era era, const Muster::Find
   // Random, so that two operators do not give one epoch two meanings.
   const Epoch epoch = least + static_cast<Epoch>(context_.runtime.random.below(kEpochLeap));
   Config next = rebuilt_from(config.range, survivors, epoch, context_.runtime.random());
-  next.times = {.decided_at = findings.horizon, .fence = findings.horizon};
+  next.times = {.told = findings.horizon, .promised_until = findings.horizon, .fence = findings.horizon};
   // An operator who recovers on one machine has chosen to go on there.
   if (distinct(findings.present, &PeerInfo::machine) > 1) {
     next.steady_peers = config.steady_peers;

@@ -15,10 +15,10 @@ using Odds = transport::RetryAccount::Odds;
 // By then the transport has usually asked again, and a holder that is only slow has said so.
 constexpr Duration kSilence = 200ms;
 // A holder that says so for this long may be losing its lead.
-constexpr Duration kSlowness = 1500ms;
+constexpr Duration kSlowness = 1s;
 constexpr Duration kWatchInterval = 100ms;
 // The next holder is asked after this long. An inquiry stays open for longer than a new epoch takes.
-constexpr Duration kInquiryGap = 750ms;
+constexpr Duration kInquiryGap = 500ms;
 constexpr Duration kInquiryTime = 6s;
 constexpr size_t kMaxKeysInInquiry = 16;
 constexpr size_t kMaxSilences = 1024;
@@ -51,10 +51,13 @@ struct Detours::Trip {
   bool is_unheard() const { return !direct.was_heard() && !(go_between && relayed.was_heard()); }
 };
 
-Detours::Detours(Context& context, std::function<void(Incarnation about)> on_inquiry) : context_(context) {
-  context_.rpc.serve(method::kInquiry, [this, on_inquiry = std::move(on_inquiry)](transport::Request request) {
+Detours::Detours(Context& context, OnOverdue on_overdue) : context_(context), on_overdue_(std::move(on_overdue)) {
+  context_.rpc.serve(method::kInquiry, [this](transport::Request request) {
     if (wire::Inquiry inquiry; inquiry.ParseFromString(request.body)) {
-      on_inquiry(from_wire(inquiry.about()).incarnation);
+      // One that asks about another holder is the first, and judges for itself.
+      if (!inquiry.led_keys().empty()) {
+        on_overdue_(from_wire(inquiry.about()).incarnation, inquiry.unheard());
+      }
       tasks_.spawn(take_inquiry({std::move(inquiry), context_.now() + kInquiryTime, std::move(request.reply)}));
     }
   });
@@ -101,11 +104,16 @@ void Detours::watch(Trip& trip) {
     silences_.clear();
   }
   Silence& silence = silences_[errand.holder.incarnation];
-  const Duration patience = trip.is_unheard() ? kSilence : (errand.led_keys.empty() ? errand.timeout : kSlowness);
+  // A parcel also waits for the first holder's own calls, and for any fence.
+  const bool is_parcel = !errand.led_keys.empty();
+  const Duration patience = trip.is_unheard() ? kSilence : (is_parcel ? kSlowness : kLateAfter);
+  const bool is_overdue = now >= trip.began + context_.rpc.pressure().stretched(errand.usual_hold + patience);
+  if (is_overdue) {
+    on_overdue_(errand.holder.incarnation, trip.is_unheard());
+  }
   if (trip.is_unheard() && silence.go_between && silence.go_between != trip.go_between) {
     take_detour(trip, *silence.go_between);
-  } else if (now >= trip.began + context_.rpc.pressure().stretched(errand.usual_hold + patience) &&
-             now >= silence.next_inquiry) {
+  } else if (is_overdue && (is_parcel || trip.is_unheard()) && now >= silence.next_inquiry) {
     inquire(trip, silence);
   }
 }
@@ -133,7 +141,8 @@ void Detours::inquire(Trip& trip, Silence& silence) {
       std::ranges::for_each(news.routes(), [this](const std::string& route) { context_.directory.absorb(route); });
       Silence& known = silences_[trip.errand.holder.incarnation];
       if (news.reachable() && trip.is_unheard()) {
-        known = {.go_between = other, .next_inquiry = context_.now() + trip.errand.usual_hold + kInquiryGap};
+        known.go_between = other;
+        known.next_inquiry = context_.now() + trip.errand.usual_hold + kInquiryGap;
       } else if (!news.routes().empty()) {
         // The holder's other ranges are about to move too, and the same peer will know first.
         known = {.inquiries = turn};

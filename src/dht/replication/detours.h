@@ -36,8 +36,10 @@ class Detours {
     std::vector<Key> led_keys;
   };
 
-  // `on_inquiry` runs when a writer says that it is waiting for a holder.
-  Detours(Context& context, std::function<void(Incarnation about)> on_inquiry);
+  // Runs, perhaps often, while a write of this peer or of an inquirer is overdue at a holder.
+  using OnOverdue = std::function<void(Incarnation holder, bool is_silent)>;
+
+  Detours(Context& context, OnOverdue on_overdue);
 
   // As Rpc::call. A detour is taken only if the holder answers another peer while this one hears nothing from it, so a
   // dead holder is sent no second copy.
@@ -70,6 +72,7 @@ class Detours {
   Task<> pass_on(wire::Relay relay, std::function<void(std::string)> reply);
 
   Context& context_;
+  OnOverdue on_overdue_;
   std::map<Incarnation, Silence> silences_;
   Time last_timely_reply_ = Time::min();
   // Others' inquiries, oldest first, and the holders that this peer is trying to reach for them.

@@ -35,7 +35,10 @@ void Filler::epoch_changed(Replica& replica, const std::optional<Config>& earlie
   const Config& config = replica.config();
   const Member* former = earlier ? earlier->first_holder() : nullptr;
   if (former != nullptr && !former->retiring && former->peer != config.first_holder()->peer) {
-    tasks_.spawn(even_out(config, config.peers(Role::serving)));
+    // One that has only made way still has all that it passed on.
+    if (std::ranges::count(config.peers(Role::serving), former->peer) == 0) {
+      tasks_.spawn(even_out(config, config.peers(Role::serving)));
+    }
     lost_first_holders_.emplace(range.first, former->peer);
   }
   std::erase_if(lost_first_holders_, [&](const auto& lost) {
@@ -118,7 +121,10 @@ Task<> Filler::fill(Range range, Epoch admitted) {
   Epoch disks_read_in = 0;
   int tries = 0;
   while (const Replica* replica = filling(range, admitted)) {
-    if (replica->is_leftover()) {
+    const bool awaits_returner =
+        replica->me()->stands_in && replica->config().count(Role::serving) > 1 &&
+        context_.now() < replica->known_since(*replica->place()) + context_.neighbours.scaled(kStandInWaits);
+    if (replica->is_leftover() || awaits_returner) {
       co_await Sleep(context_.clock(), kFirstRetryPause);
       continue;
     }

@@ -47,13 +47,8 @@ void Replicator::Round::count_holder(bool synced) {
   }
 }
 
-Replicator::Replicator(Context& context, Replicas& replicas, Probes& probes, Detours& detours)
-    : context_(context),
-      replicas_(replicas),
-      probes_(probes),
-      detours_(detours),
-      pace_(context),
-      flush_timer_(context.clock()) {
+Replicator::Replicator(Context& context, Replicas& replicas, Detours& detours)
+    : context_(context), replicas_(replicas), detours_(detours), pace_(context), flush_timer_(context.clock()) {
   transport::Rpc& rpc = context_.rpc;
   for (const transport::Method write : {method::kWrite, method::kBackgroundWrite}) {
     rpc.answer<wire::WriteRequest>(write, tasks_,
@@ -165,6 +160,11 @@ Task<wire::WriteReply> Replicator::take_write(wire::WriteRequest request, bool b
       saving.outcome->mutable_unsaved_keys()->Add(keys.begin(), keys.end());
     }
   }
+  for (int part = 0; part < request.parts_size(); ++part) {
+    if (request.parts(part).confirms_refusals()) {
+      co_await confirm_refusals(reply.mutable_outcomes(part));
+    }
+  }
   std::set<std::string> routes;
   for (const wire::WriteReply::Outcome& outcome : reply.outcomes()) {
     for (const uint64_t key : outcome.unsaved_keys()) {
@@ -179,6 +179,21 @@ Task<wire::WriteReply> Replicator::take_write(wire::WriteRequest request, bool b
     }
   }
   co_return reply;
+}
+
+Task<> Replicator::confirm_refusals(wire::WriteReply::Outcome* outcome) {
+  std::vector<Key> keys;
+  for (const wire::WriteReply::Refusal& refusal : outcome->refusals()) {
+    keys.push_back(Key{refusal.key()});
+  }
+  const std::vector<Key> confirmed = co_await replicas_.confirm(std::move(keys));
+  for (wire::WriteReply::Refusal& refusal : std::exchange(*outcome->mutable_refusals(), {})) {
+    if (std::ranges::binary_search(confirmed, Key{refusal.key()})) {
+      *outcome->add_refusals() = std::move(refusal);
+    } else {
+      outcome->add_unsaved_keys(refusal.key());
+    }
+  }
 }
 
 Receipts Replicator::receipts_for(const Batch& batch, bool may_come_again) const {
@@ -246,7 +261,7 @@ Task<wire::ForwardReply> Replicator::take_forward(wire::Forward forward) {
   wire::ForwardReply reply;
   const size_t trial_bytes = forward.trial() ? forward.ByteSizeLong() : 0;
   if (forward.trial()) {
-    context_.store.put_note(kProbeNote, bytes_of(context_.runtime.random()));
+    context_.touch_store();
   }
   for (wire::Forward::Part& part : *forward.mutable_parts()) {
     const Range range = from_wire(part.at().range());
@@ -292,7 +307,6 @@ void Replicator::flush() {
   bytes_since_flush_ = 0;
 
   std::map<Incarnation, Message> messages;
-  const auto race = std::make_shared<Race>(context_, probes_);
   Rounds rounds = std::exchange(gathering_, {});
   for (const std::shared_ptr<Round>& round : rounds) {
     replicas_.containing(round->config.range.first)->note_batch(round->config.epoch, round->entries, context_.now());
@@ -305,32 +319,25 @@ void Replicator::flush() {
       if (member.holds() && member.peer != context_.self) {
         Message& message = messages.try_emplace(member.peer.incarnation, member.peer).first->second;
         if (message.bytes > 0 && message.bytes + round->entries.bytes().size() > kForwardBytes) {
-          tasks_.spawn(pass_on(std::exchange(message, {.holder = member.peer}), race));
+          tasks_.spawn(pass_on(std::exchange(message, {.holder = member.peer})));
         }
         message.rounds.push_back(round);
         message.bytes += round->entries.bytes().size();
       }
     }
   }
-  // On a thin line the last message is late, so it must not always be the same holder's.
-  std::multimap<size_t, Message*, std::greater<>> by_strikes;
   for (auto& [incarnation, message] : messages) {
-    by_strikes.emplace(context_.neighbours[incarnation].batches.size(), &message);
+    tasks_.spawn(pass_on(std::move(message)));
   }
-  for (const auto& [strikes, message] : by_strikes) {
-    tasks_.spawn(pass_on(std::move(*message), race));
-  }
-  tasks_.spawn(sync(std::move(rounds), std::exchange(awaiting_sync_, {}), race));
+  tasks_.spawn(sync(std::move(rounds), std::exchange(awaiting_sync_, {})));
 }
 
 Task<> Replicator::await_fence(std::shared_ptr<Round> round) {
   round->count_holder(co_await context_.fences.await(round->config.times.fence, context_.now() + kForwardTimeout));
 }
 
-Task<> Replicator::sync(Rounds rounds, std::vector<Promise<bool>> followers, std::shared_ptr<Race> race) {
-  race->enter(context_.self, 0);
+Task<> Replicator::sync(Rounds rounds, std::vector<Promise<bool>> followers) {
   const bool synced = co_await context_.store.sync();
-  race->finish(context_.self, 0, synced);
   if (!synced) {
     context_.store_failed_at = context_.now();
     for (auto& [first, replica] : replicas_.all()) {
@@ -345,7 +352,7 @@ Task<> Replicator::sync(Rounds rounds, std::vector<Promise<bool>> followers, std
   }
 }
 
-Task<> Replicator::pass_on(Message message, std::shared_ptr<Race> race) {
+Task<> Replicator::pass_on(Message message) {
   const auto& [holder, rounds, bytes] = message;
   const bool patient = std::ranges::all_of(rounds, &Round::patient);
   wire::Forward forward;
@@ -361,8 +368,6 @@ Task<> Replicator::pass_on(Message message, std::shared_ptr<Race> race) {
                                .timeout = kForwardTimeout,
                                .usual_hold = flush_gap(context_, patient ? Haste::passed_on : Haste::prompt)};
   bytes_in_flight_ += bytes;
-  const size_t message_bytes = forward.ByteSizeLong();
-  race->enter(holder, message_bytes);
   const std::optional<transport::Reply> reply =
       co_await detours_.call(errand, std::exchange(forward, {}).SerializeAsString());
   bytes_in_flight_ -= bytes;
@@ -370,7 +375,6 @@ Task<> Replicator::pass_on(Message message, std::shared_ptr<Race> race) {
   wire::ForwardReply answered;
   const bool understood =
       reply && answered.ParseFromString(reply->body) && std::cmp_equal(answered.verdicts_size(), rounds.size());
-  race->finish(holder, message_bytes, std::ranges::count(answered.verdicts(), wire::GRANTED) > 0);
   replicas_.adopt(answered.newer());
   if (understood) {
     holder_room_.note(holder.incarnation, answered.bytes_until_full());

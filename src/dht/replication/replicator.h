@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "dht/consensus/replicas.h"
-#include "dht/liveness/probes.h"
 #include "dht/replication/detours.h"
 #include "dht/replication/flush_pace.h"
 #include "dht/replication/holder_room.h"
@@ -20,7 +19,7 @@ namespace mosaic::dht {
 // flushes, which are spaced out under load because syncs and wake-ups are what disturb searches.
 class Replicator {
  public:
-  Replicator(Context& context, Replicas& replicas, Probes& probes, Detours& detours);
+  Replicator(Context& context, Replicas& replicas, Detours& detours);
 
   // See the methods of Dht with these names.
   void add_write_guard(WriteGuard guard) { guards_.push_back(std::move(guard)); }
@@ -57,19 +56,20 @@ class Replicator {
   // the reply's reasons. Once it has no room for more, a refused key is only called unsaved, and comes again.
   std::map<Key, Batch> admit(const Batch& batch, const wire::WriteRequest::Part& part, bool background,
                              wire::WriteReply::Outcome& outcome, size_t& reason_bytes);
+  // Turns them into unsaved keys, unless the voters stand by this peer.
+  Task<> confirm_refusals(wire::WriteReply::Outcome* outcome);
   Task<wire::ForwardReply> take_forward(wire::Forward forward);
   Receipts receipts_for(const Batch& batch, bool may_come_again) const;
   bool apply(Replica& replica, const Batch& batch);
 
   void schedule_flush(Haste haste);
   void flush();
-  Task<> sync(Rounds rounds, std::vector<Promise<bool>> followers, std::shared_ptr<Race> race);
+  Task<> sync(Rounds rounds, std::vector<Promise<bool>> followers);
   Task<> await_fence(std::shared_ptr<Round> round);
-  Task<> pass_on(Message message, std::shared_ptr<Race> race);
+  Task<> pass_on(Message message);
 
   Context& context_;
   Replicas& replicas_;
-  Probes& probes_;
   Detours& detours_;
   HolderRoom holder_room_{context_};
   std::vector<WriteGuard> guards_;

@@ -272,6 +272,7 @@ Task<bool> Writer::send(std::vector<Parcel> parcels, bool background) {
     part.set_entries(to_wire(parcel.batch));
     part.set_only_in_epoch(job->options.only_in_epoch.value_or(0));
     part.set_past_guards(job->options.past_guards);
+    part.set_confirms_refusals(job->options.confirms_refusals);
     part.set_wants_version(job->extras.wants_version);
     haste = std::min(haste, job->options.urgent ? Haste::prompt : job->haste);
     errand.patient &= !job->extras.haste;

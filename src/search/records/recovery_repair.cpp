@@ -105,6 +105,9 @@ RecoveryRepair::~RecoveryRepair() { dht_.directory().on_later_era(nullptr); }
 
 Task<bool> RecoveryRepair::finish_again(dht::Key image) {
   for (const RepairStep step : {RepairStep::names, RepairStep::postings, RepairStep::catalogue}) {
+    if (!co_await dht_.confirm(image)) {
+      co_return false;
+    }
     RepairLoad load;
     store_.scan_names(layout::kListingKind, image, image, [&load](const dht::Entry& entry) {
       if (const std::optional<layout::ParsedName> name = layout::parse_name(entry)) {

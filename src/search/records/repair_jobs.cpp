@@ -211,6 +211,9 @@ RepairJobs::Pass RepairJobs::next_pass(RepairStep step) {
 }
 
 Task<bool> RepairJobs::read(Pass& pass) {
+  if (!co_await dht_.confirm(pass.first)) {
+    co_return false;
+  }
   if (pass.step == RepairStep::leftovers) {
     co_return add_words(pass);
   }

@@ -69,7 +69,8 @@ Task<> RepairQuestions::put_together(std::vector<Question> questions) {
       batch.add({next->first, kRepairRequestName, {}, joint_request(next->second, needs_routes(next->first))});
     }
     const dht::WriteResult result = co_await dht_.write(
-        std::move(batch), {.deadline = clock_.now() + kAskTime, .background = true, .urgent = true});
+        std::move(batch),
+        {.deadline = clock_.now() + kAskTime, .background = true, .urgent = true, .confirms_refusals = true});
     for (const dht::Refusal& refusal : result.refusals) {
       if (const auto asked = shares.find(refusal.key); asked != shares.end()) {
         report(asked->second, refusal.reason);

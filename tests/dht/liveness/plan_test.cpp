@@ -40,9 +40,7 @@ struct Row {
 const std::vector<Row> kRows = {
     {.rule = "nothing is done for a sound range", .is_due = false},
     {.rule = "a slow holder is suspended", .slow = "D", .next = "ABC//D/ABCDEFG"},
-    {.rule = "the holders take turns at that", .self = 'B', .slow = "D", .is_due = false, .next = "ABC//D/ABCDEFG"},
-    {.rule = "and the slow one has none", .self = 'B', .slow = "A", .next = "BCD//A/ABCDEFG"},
-    {.rule = "nobody suspends itself", .slow = "A", .is_due = false},
+    {.rule = "by whoever has found it so", .self = 'B', .slow = "A", .next = "BCD//A/ABCDEFG"},
     {.rule = "a second suspension keeps three copies",
      .suspended = "D",
      .slow = "C",
@@ -61,6 +59,12 @@ const std::vector<Row> kRows = {
 
     {.rule = "silence for less than a lease is nothing", .silent = "D", .silent_for = 2900ms, .is_due = false},
     {.rule = "a silent holder is suspended", .silent = "D", .silent_for = 3s, .next = "ABC//D/ABCDEFG"},
+    {.rule = "the holders take turns at that",
+     .self = 'B',
+     .silent = "D",
+     .silent_for = 3s,
+     .is_due = false,
+     .next = "ABC//D/ABCDEFG"},
     {.rule = "only if a majority misses it", .silent = "D", .silent_for = 3s, .heard_by = "BCE"},
     {.rule = "and the doubt is over", .silent = "D", .silent_for = 6s, .doubt = 4s, .is_due = false},
     {.rule = "it keeps its place for 15 s", .suspended = "D", .silent = "D", .silent_for = 14s, .is_due = false},
@@ -105,9 +109,10 @@ const std::vector<Row> kRows = {
      .next = "ABC/H//ABCEFGH"},
     {.rule = "the small side of a partition does not try", .silent = "CDEF", .silent_for = 10s, .is_due = false},
 
-    {.rule = "a holder returns after 12 s on time", .suspended = "D", .on_time = 12s, .next = "ABC/D//ABCDEFG"},
-    {.rule = "and not before 8", .suspended = "D", .on_time = 7s, .is_due = false},
-    {.rule = "or 32 after a relapse", .suspended = "D", .suspensions = 2, .on_time = 31s, .is_due = false},
+    {.rule = "a holder returns after 3 s on time", .suspended = "D", .on_time = 3s, .next = "ABC/D//ABCDEFG"},
+    {.rule = "and not before 2", .suspended = "D", .on_time = 1900ms, .is_due = false},
+    {.rule = "or 8 after a relapse", .suspended = "D", .suspensions = 2, .on_time = 7s, .is_due = false},
+    {.rule = "or 32 after another", .suspended = "D", .suspensions = 3, .on_time = 31s, .is_due = false},
     {.rule = "a restart needs no trial", .suspended = "D", .restarted = "D", .is_due = false, .next = "ABC/D//ABCDEFG"},
     {.rule = "a restarted holder fills again", .restarted = "B", .is_due = false, .next = "ACD/B//ABCDEFG"},
     {.rule = "one that never keeps up is replaced",
@@ -201,9 +206,7 @@ TEST(Plan, FollowsEachRule) {
                               .now = kNow,
                               .network = {100, row.elsewhere.empty() ? 1 : kRegionsToSpareOne},
                               .has_mass_outage = row.has_mass_outage};
-    const Situation::Tries tries{.slow_holder_since =
-                                     situation.finds_another_slow() ? std::optional(kNow) : std::nullopt};
-    EXPECT_EQ(situation.due(tries) <= kNow, row.is_due);
+    EXPECT_EQ(situation.due({}) <= kNow, row.is_due);
     EXPECT_EQ(plan_for(situation, row), row.next);
   }
 }

@@ -190,6 +190,10 @@ TEST(Detours, CarryNoWriteToAHolderThatIsDeadOrHasASlowDisk) {
   for (const bool dead : {false, true}) {
     TestNetwork network(12);
     TestPeer& client = add_ready_client(network);
+    // Or it would be suspended at once.
+    for (TestPeer* peer : network.live()) {
+      peer->running->rpc.serve(method::kPropose, [](const transport::Request& /*request*/) {});
+    }
     TestPeer& first = *network.holders(Key{}).front();
     if (dead) {
       first.kill();

@@ -75,6 +75,8 @@ TEST(FrozenClock, AThawedHolderGivesNoConfirmedAnswerFromItsOldEpoch) {
     return network.world.run(frozen.dht().reads().read(kConfirmed, kKey, {}, frozen.host.clock().now() + 2s));
   };
   ASSERT_EQ(read_confirmed(), "answer");
+  // A founding's first leases have no end.
+  network.world.run_for(2s);
 
   network.world.fabric().isolate(frozen.host.address());
   frozen.host.clock().pause();

@@ -416,7 +416,7 @@ TEST_F(Return, OfAFirstHolderSpreadsWhatItNeverPassedOnWithoutAComparison) {
   }
 }
 
-TEST(Suspension, AStallOfAllExcusesAnotherStallButNoLastingFault) {
+TEST(Suspension, AStallOfAllSuspendsNobodyAndExcusesNoLaterFault) {
   for (const size_t place : {0, 3}) {
     TestNetwork network(5);
     TestPeer& writer = network.stranger_to(kKey);
@@ -427,12 +427,13 @@ TEST(Suspension, AStallOfAllExcusesAnotherStallButNoLastingFault) {
       delay(network, {});
     };
     keep_writing(network, writer, 5s);
+    const uint64_t before = sum(network, &Status::epochs_decided);
     stall(network.live(), 2s);
     keep_writing(network, writer, 15s);
-    const uint64_t before = sum(network, &Status::epochs_decided);
+    EXPECT_EQ(sum(network, &Status::epochs_decided), before);
     stall({holders[1]}, 1500ms);
     keep_writing(network, writer, 15s);
-    EXPECT_EQ(sum(network, &Status::epochs_decided), before);
+    expect_has_everything(network, *holders[1]);
 
     stall(network.live(), 2s);
     keep_writing(network, writer, 5s);

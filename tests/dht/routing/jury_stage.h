@@ -54,7 +54,7 @@ struct JuryStage {
       seat.voters.push_back({network.info(voter).id, network.info(voter).contact()});
       seat.may_be_heard |= voter == peer && !restarted.contains(peer);
     }
-    seat.decided_at = decided_at[jury];
+    seat.told = decided_at[jury];
     seat.may_be_told = seat.may_be_heard && !have_accepted.contains(peer);
     return seat;
   }

@@ -55,7 +55,7 @@ class QueuedNetwork : public Trial {
     auto after = counters_at(spell.to).datagrams_by_method;
     for (const transport::Method kind :
          {method::kLearn, method::kPropose, method::kHeartbeat, method::kSurvey, method::kOffer, method::kProbe,
-          method::kResign, method::kReach, dht::kNewsMethod, dht::kFetchMethod}) {
+          method::kLearnEdit, method::kReach, dht::kNewsMethod, dht::kFetchMethod}) {
       const double rate = static_cast<double>(after[kind.id] - before[kind.id]) / spell.seconds() / kPeers;
       sum += rate;
       parts += rate >= 0.01 ? fmt::format(" {}:{:.2f}", kind.id, rate) : "";
@@ -96,6 +96,11 @@ Cost cost_of_overload(Depths depths) {
   EXPECT_LE(network.control_rate("afterwards", afterwards), kMostWhenIdle);
   EXPECT_TRUE(network.seats() == seats);
   network.finish();
+  for (const Request::Kind kind : {Request::Kind::publish, Request::Kind::search}) {
+    const Trial::Service service = network.service(kind, {overload});
+    fmt::print("{}: {:.1f}% served, p50 {:.0f} ms\n", kind == Request::Kind::publish ? "publishes" : "searches",
+               service.percent_within(Duration::max()), service.milliseconds_at(0.5));
+  }
   EXPECT_EQ(network.traffic.wrong_answers(), std::vector<std::string>());
   return {network.control_rate("overload", overload), network.epochs({overload.from, afterwards.to})};
 }

@@ -67,7 +67,14 @@ class JuryRules : public PuppetStage {
       PeerInfo voter = in.members[place].peer;
       voter.incarnation = place < unrestarted ? voter.incarnation : Incarnation{place + 1};
       *given[place].mutable_voter() = to_wire(voter);
-      given[place].set_time(Duration((place < unrestarted ? 100s : 700s) + (place * 1s)).count());
+      const auto time = [place](Duration least) { return (least + (static_cast<int64_t>(place) * 1s)).count(); };
+      if (place < unrestarted) {
+        given[place].set_told(time(100s));
+        given[place].set_dropped_until(time(110s));
+        given[place].set_promised_until(time(120s));
+      } else {
+        given[place].set_horizon(time(700s));
+      }
     }
     return given;
   }
@@ -90,7 +97,7 @@ TEST_F(JuryRules, OnlyAVoterThatTheEpochNamesIsAJuror) {
 
 TEST_F(JuryRules, AJurorKnowsTheTimeOfItsEpoch) {
   Config current = config(1, kAsWitness);
-  current.times.decided_at = 1h;
+  current.times.told = 1h;
   announce(current);
   EXPECT_EQ(summon().latest, 1h);
 }
@@ -121,7 +128,21 @@ TEST_F(JuryRules, AVoteStatesWhatWasToldAndTheEndOfADroppedHolder) {
   ASSERT_TRUE(is_told(1h));
   const Duration end = end_promised(current);
   ASSERT_GT(end, 1h);
-  EXPECT_GE(Duration(propose(proposal(current, 1, successor_without(current, puppets[0].info))).time()), end);
+  const wire::Vote vote = propose(proposal(current, 1, successor_without(current, puppets[0].info)));
+  EXPECT_EQ(Duration(vote.told()), 1h);
+  EXPECT_EQ(Duration(vote.dropped_until()), end);
+}
+
+TEST_F(JuryRules, AndTheEndOfOneThatIsKeptApart) {
+  const Config current = config(1, kAsWitness);
+  announce(current);
+  world.run_for(1s);
+  const Duration end = end_promised(current);
+  ASSERT_GT(end, 0s);
+  const wire::Vote vote = propose(proposal(current, 1, successor_without(current, puppets[1].info)));
+  EXPECT_EQ(vote.told(), 0);
+  EXPECT_EQ(vote.dropped_until(), 0);
+  EXPECT_EQ(Duration(vote.promised_until()), end);
 }
 
 TEST_F(JuryRules, AfterARestartOfAllAVoteStillStatesWhatWasTold) {
@@ -130,7 +151,7 @@ TEST_F(JuryRules, AfterARestartOfAllAVoteStillStatesWhatWasTold) {
   ASSERT_TRUE(is_told(1h));
   restart_everybody();
   ASSERT_LT(now(), 1h);
-  EXPECT_GE(Duration(propose(proposal(current, 1, config(2, kAsWitness))).time()), 1h + kLease);
+  EXPECT_GE(Duration(propose(proposal(current, 1, config(2, kAsWitness))).horizon()), 1h + kLease);
 }
 
 TEST_F(JuryRules, AndWhatWasPromisedJustAfterALeapOfTheTime) {
@@ -141,7 +162,7 @@ TEST_F(JuryRules, AndWhatWasPromisedJustAfterALeapOfTheTime) {
   const Duration end = end_promised(current);
   ASSERT_GT(end, 0s);
   restart_everybody();
-  EXPECT_GE(Duration(propose(proposal(current, 1, successor_without(current, puppets[0].info))).time()), end);
+  EXPECT_GE(Duration(propose(proposal(current, 1, successor_without(current, puppets[0].info))).horizon()), end);
 }
 
 TEST_F(JuryRules, AHoldersEndIsTheLatestThatAMajorityHasStated) {
@@ -159,18 +180,31 @@ TEST_F(JuryRules, AHoldersEndIsTheLatestThatAMajorityHasStated) {
 
 TEST_F(JuryRules, AnEpochsTimeIsTheLatestVotesAndAHorizonCountsOnlyIfAMajorityMayHaveForgotten) {
   const Config current = config(1, 0);
-  EXPECT_EQ(times_after(current, votes(current, 4, 2), false).decided_at, 103s);
-  EXPECT_EQ(times_after(current, votes(current, 3, 3), false).decided_at, 705s - kLease);
+  EXPECT_EQ(times_after(current, votes(current, 4, 2), false).told, 103s);
+  EXPECT_EQ(times_after(current, votes(current, 3, 3), false).told, 705s - kLease);
+  EXPECT_EQ(times_after(current, votes(current, 3, 3), false).promised_until, 705s);
   EXPECT_EQ(times_after(current, votes(current, 3, 3), true).fence, 705s);
 }
 
-TEST_F(JuryRules, ADropsFenceIsALeaseAfterThePresentEpochAtLeastAndLaterEpochsKeepIt) {
+TEST_F(JuryRules, ADropsFenceIsWhatAMajorityMayHavePromisedIfTheSilentPromisedAll) {
+  const Config current = config(1, 0);
+  EXPECT_EQ(times_after(current, votes(current, 4, 0), true).fence, 113s);
+  EXPECT_EQ(times_after(current, votes(current, 4, 3), true).fence, 113s);
+  std::vector<wire::Vote> six = votes(current, 6, 0);
+  std::ranges::for_each(six.begin() + 3, six.end(), &wire::Vote::clear_dropped_until);
+  EXPECT_EQ(times_after(current, six, true).fence, 110s);
+  six.pop_back();
+  EXPECT_EQ(times_after(current, six, true).fence, 111s);
+}
+
+TEST_F(JuryRules, ItAlsoCoversEarlierEpochsAndLaterEpochsKeepIt) {
   Config current = config(1, 0);
-  EXPECT_EQ(times_after(current, votes(current, 4, 0), true).fence, 103s);
-  current.times = {.decided_at = 200s, .fence = 150s};
-  EXPECT_EQ(times_after(current, votes(current, 4, 0), true).fence, 200s + kLease);
+  EXPECT_EQ(times_after(current, votes(current, 4, 0), false).promised_until, 123s);
+  current.times = {.told = 190s, .promised_until = 200s, .fence = 150s};
+  EXPECT_EQ(times_after(current, votes(current, 4, 0), true).fence, 200s);
   const Config::Times kept = times_after(current, votes(current, 4, 0), false);
-  EXPECT_EQ(kept.decided_at, 200s);
+  EXPECT_EQ(kept.told, 190s);
+  EXPECT_EQ(kept.promised_until, 200s);
   EXPECT_EQ(kept.fence, 150s);
 }
 

@@ -1,5 +1,4 @@
 #include "dht/consensus/metronome.h"
-#include "dht/placement/config_draft.h"
 #include "dht/reads/read_server.h"
 #include "dht/routing_methods.h"
 #include "index/services.h"
@@ -55,7 +54,7 @@ TEST_F(LeaseRules, LeaseEndsBeforeThePromiseDespiteSlowRepliesAndDrift) {
   world.run_for(5s);
   ASSERT_TRUE(answers_reads());
   promising = false;
-  // A voter whose clock is fast may accept the holder's drop from this moment.
+  // A recovery whose clock is fast takes the promise for ended from this moment.
   world.run_for(last_promised + std::chrono::ceil<Duration>(kLease / (1 + kDrift)) - world.now());
   EXPECT_FALSE(answers_reads());
 }
@@ -82,32 +81,33 @@ TEST_F(LeaseRules, ListenersLeaseCountsFromItsReplyAndOnlyForItsOwnRun) {
   EXPECT_FALSE(answers_reads());
 }
 
-TEST_F(LeaseRules, DropOfAListenerWaitsForALeaseFromItsLastReplyAndNoLonger) {
+TEST_F(LeaseRules, AListenersEndCountsFromItsLastReplyAndItsDropStatesIt) {
   while (node->dht().self().incarnation > puppets[0].info.incarnation) {
     restart_after_power_cut();
   }
   const Config current = config(1, 1);
   announce(current);
-  std::optional<Time> replied;
-  bool was_promised = false;
+  std::optional<Duration> replied;
+  Duration promised{};
   world.run_for(10s);
   puppets[0].rpc.serve(method::kHeartbeat, [&](const transport::Request& request) {
     wire::Heartbeat beat;
     ASSERT_TRUE(beat.ParseFromString(request.body));
     if (!replied) {
-      replied = world.now();
+      replied = node->rpc().shared_clock().now();
       wire::HeartbeatReply reply;
       reply.add_verdicts(wire::GRANTED);
       reply.set_stamp(7);
+      reply.set_margin_ms(400);
       request.reply(reply.SerializeAsString());
     }
-    was_promised |= beat.promises(0) && beat.stamp() == 7;
+    promised = std::max(promised, Duration(beat.promises(0) && beat.stamp() == 7 ? beat.lease_end() : 0));
   });
   world.run_for(kLease - 100ms);
-  ASSERT_TRUE(was_promised);
-  ASSERT_TRUE(propose(proposal(current, 1, successor_without(current, puppets[0].info))).granted());
-  EXPECT_GE(world.now(), replied.value() + kLease);
-  EXPECT_LE(world.now(), replied.value() + kLease + 100ms);
+  EXPECT_GE(promised, replied.value() + 2400ms);
+  EXPECT_LE(promised, replied.value() + 2500ms);
+  EXPECT_EQ(propose(proposal(current, 1, successor_without(current, puppets[0].info))).dropped_until(),
+            promised.count());
 }
 
 TEST_F(LeaseRules, VoterPromisesNothingOnceItHasAccepted) {
@@ -119,69 +119,34 @@ TEST_F(LeaseRules, VoterPromisesNothingOnceItHasAccepted) {
   EXPECT_FALSE(promises(puppets[0], current));
 }
 
-TEST_F(LeaseRules, DropOfALiveHolderWaitsForTheLastPromiseAndNoLonger) {
+TEST_F(LeaseRules, AnEndLiesAsFarAheadAsTheHolderAsksButAtMostALease) {
   const Config current = config(1, kAsWitness);
   announce(current);
-  world.run_for(10s);
-  const Time promised = world.now();
-  ASSERT_TRUE(promises(puppets[0], current));
-  std::optional<Time> accepted;
-  const transport::Rpc::Call drop =
-      puppets[1].rpc.start(node->dht().self().contact(), method::kPropose,
-                           proposal(current, 1, successor_without(current, puppets[0].info)).SerializeAsString(),
-                           {.timeout = 20s}, [&](const std::optional<transport::Reply>&) { accepted = world.now(); });
-  while (!accepted) {
-    world.run_for(500ms);
-    ASSERT_FALSE(promises(puppets[0], current));
-  }
-  EXPECT_GE(accepted, promised + kLease);
-  EXPECT_LE(accepted, promised + kLease + 100ms);
-}
-
-TEST_F(LeaseRules, SuspendingAServingHolderWaitsForItsLeaseButAFillingOneDoesNot) {
-  for (const size_t suspended : {size_t{0}, kHolders - 1}) {
-    const Config current = config(1 + suspended, kAsWitness, kHolders - 1, 1);
-    ConfigDraft draft(current);
-    draft.suspend(suspended, false);
-    announce(current);
-    const Time promised = world.now();
-    ASSERT_TRUE(promises(puppets[suspended], current));
-    ASSERT_TRUE(propose(proposal(current, 1, draft.finish())).granted());
-    EXPECT_EQ(world.now() >= promised + kLease, current.members[suspended].role == Role::serving);
+  world.run_for(1s);
+  for (const auto& [margin, ahead] : {std::pair(500ms, 1500ms), std::pair(60'000ms, 3000ms)}) {
+    wire::Heartbeat beat;
+    *beat.add_claims() = range_epoch(current);
+    beat.set_margin_ms(margin / 1ms);
+    const Duration end(ask<wire::HeartbeatReply>(puppets[0], method::kHeartbeat, beat).lease_end());
+    EXPECT_NEAR((end - node->rpc().shared_clock().now()) / 1.0ms, ahead / 1.0ms, 20);
   }
 }
 
-TEST_F(LeaseRules, TwoLiveHoldersCannotDelayTheirDropByRenewingInTurn) {
+TEST_F(LeaseRules, TheDropOfTwoLiveHoldersIsAcceptedAtOnceWithTheLaterEnd) {
   const Config current = config(1, kAsWitness);
   Config next = successor_without(successor_without(current, puppets[0].info), puppets[1].info);
   next.epoch = current.epoch + 1;
   announce(current);
   world.run_for(10s);
-  ASSERT_TRUE(promises(puppets[0], current));
-  world.run_for(kLease / 2);
   ASSERT_TRUE(promises(puppets[1], current));
-  bool accepted = false;
-  const transport::Rpc::Call drop = puppets[2].rpc.start(
-      node->dht().self().contact(), method::kPropose, proposal(current, 1, next).SerializeAsString(), {.timeout = 20s},
-      [&](const std::optional<transport::Reply>& reply) { accepted = reply.has_value(); });
-  for (const Time end = world.now() + kLease + 100ms; world.now() < end;) {
-    world.run_for(100ms);
-    ASSERT_FALSE(promises(puppets[0], current) || promises(puppets[1], current));
-  }
-  EXPECT_TRUE(accepted);
-}
-
-TEST_F(LeaseRules, LearningOfAnEpochAndStartingUpAreFreshPromises) {
-  const Config current = config(1, kAsWitness);
-  const Config next = successor_without(current, puppets[0].info);
-  Time promised = world.now();
-  announce(current);
-  ASSERT_TRUE(propose(proposal(current, 1, next)).granted());
-  EXPECT_GE(world.now(), promised + kLease);
-  promised = world.now();
-  restart_after_power_cut();
-  ASSERT_TRUE(propose(proposal(current, 2, next)).granted());
-  EXPECT_GE(world.now(), promised + kLease);
+  world.run_for(500ms);
+  const int64_t end = heartbeat(puppets[0], current).lease_end();
+  const Time asked = world.now();
+  const wire::Vote vote = propose(proposal(current, 1, next));
+  EXPECT_LT(world.now(), asked + 100ms);
+  EXPECT_TRUE(vote.granted());
+  EXPECT_EQ(vote.dropped_until(), end);
+  EXPECT_FALSE(promises(puppets[0], current) || promises(puppets[1], current));
 }
 
 // It gets no heartbeats, so nothing would ever make up for one that it missed.

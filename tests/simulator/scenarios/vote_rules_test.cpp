@@ -1,3 +1,4 @@
+#include "dht/consensus/edit.h"
 #include "dht/directory/directory.h"
 #include "tests/simulator/scenarios/puppet_stage.h"
 
@@ -18,23 +19,19 @@ class VoteRules : public PuppetStage {
         }
         return reply;
       });
-      script<wire::Proposal>(
-          puppets[i], method::kPropose,
-          [=, this](const wire::Proposal& asked) {
-            wire::Vote vote;
-            *vote.mutable_voter() = to_wire(voter);
-            vote.set_granted(!asked.has_value());
-            if (asked.has_value()) {
-              proposed = asked.value();
-              asked_to_wait = asked.wait_ms() * 1ms;
-              resigned.assign(asked.resigned().begin(), asked.resigned().end());
-            } else if (accepted_earlier) {
-              *vote.mutable_accepted_ballot() = to_wire(Ballot{.round = 1});
-              *vote.mutable_accepted()->add_configs() = to_wire(*accepted_earlier);
-            }
-            return vote;
-          },
-          vote_time);
+      script<wire::Proposal>(puppets[i], method::kPropose, [=, this](const wire::Proposal& asked) {
+        wire::Vote vote;
+        *vote.mutable_voter() = to_wire(voter);
+        vote.set_granted(!asked.has_value() || (accept && i >= first_acceptor));
+        if (asked.has_value()) {
+          proposed = asked.value();
+          vote.set_dropped_until(kPromisedEnd.count());
+        } else if (accepted_earlier) {
+          *vote.mutable_accepted_ballot() = to_wire(Ballot{.round = 1});
+          *vote.mutable_accepted()->add_configs() = to_wire(*accepted_earlier);
+        }
+        return vote;
+      });
       script<wire::Heartbeat>(puppets[i], method::kHeartbeat, [](const wire::Heartbeat&) {
         wire::HeartbeatReply reply;
         reply.add_verdicts(wire::GRANTED);
@@ -43,14 +40,34 @@ class VoteRules : public PuppetStage {
     }
   }
 
+  // The first phase of a suspension.
+  static wire::Proposal edit_proposal(const Config& current, uint64_t round, const PeerInfo& late) {
+    wire::Proposal made;
+    *made.mutable_ballot() = to_wire(Ballot{.round = round});
+    *made.mutable_edit()->add_ranges() = range_epoch(current);
+    made.mutable_edit()->set_kind(wire::Edit::SUSPEND);
+    made.mutable_edit()->set_holder(static_cast<uint64_t>(late.incarnation));
+    return made;
+  }
+
   bool proposes() {
     return world.run_until([this] { return proposed.has_value(); }, 20s);
   }
 
+  // Of the epoch that the real peer decides by finishing a proposal.
+  Duration fence_after(const Config& current, const Config& accepted) {
+    accept = true;
+    EXPECT_TRUE(propose(proposal(current, 1, accepted)).granted());
+    script_voters(accepted);
+    EXPECT_TRUE(world.run_until([&] { return node->dht().status().ranges.at(0).epoch == accepted.epoch; }, 20s));
+    return node->dht().status().ranges.at(0).fence;
+  }
+
+  static constexpr Duration kPromisedEnd = 1h;
   std::optional<wire::Successors> proposed;
-  std::vector<uint64_t> resigned;
-  Duration asked_to_wait{};
-  Duration vote_time{};
+  // Whether the puppets from that one on accept it.
+  bool accept = false;
+  size_t first_acceptor = 0;
 };
 
 TEST_F(VoteRules, AFormerMemberAsksTheHoldersOfALaterRouteBeforeItCounts) {
@@ -113,14 +130,21 @@ TEST_F(VoteRules, VoterThatHasAcceptedFinishesAnAbandonedProposal) {
   EXPECT_EQ(from_wire(proposed->configs(0)), accepted);
 }
 
-TEST_F(VoteRules, ProposerThatEndsNoLeaseAsksForNoWaitHoweverSlowlyItRuns) {
+TEST_F(VoteRules, TheDropOfAServingHolderThatHasNotAcceptedItIsFenced) {
   const Config current = config(1, kVoters - 1);
-  const Config accepted = successor_without(current, puppets.back().info);
-  ASSERT_TRUE(propose(proposal(current, 1, accepted)).granted());
-  script_voters(accepted);
-  host.clock().set_cost_of_reading(1ms);
-  ASSERT_TRUE(proposes());
-  EXPECT_EQ(asked_to_wait, 0ms);
+  first_acceptor = 1;
+  EXPECT_EQ(fence_after(current, successor_without(current, puppets[0].info)), kPromisedEnd);
+}
+
+TEST_F(VoteRules, ButNotIfItHas) {
+  const Config current = config(1, kVoters - 1);
+  EXPECT_EQ(fence_after(current, successor_without(current, puppets[0].info)), 0s);
+}
+
+TEST_F(VoteRules, NorThatOfAFillingOne) {
+  const Config current = config(1, kVoters - 1, 0, kHolders);
+  first_acceptor = 1;
+  EXPECT_EQ(fence_after(current, successor_without(current, puppets[0].info)), 0s);
 }
 
 TEST_F(VoteRules, HolderIsDroppedOnlyWhenAMajorityHasStoppedHearingIt) {
@@ -146,42 +170,52 @@ TEST_F(VoteRules, HolderGivesUpItsLeaseBeforeItAsksToBeDroppedAtOnce) {
   ASSERT_TRUE(world.run_until([&] { return node->dht().status().ranges.at(0).answers_reads; }));
   script_voters();
   ASSERT_TRUE(proposes());
-  ASSERT_EQ(resigned, std::vector{static_cast<uint64_t>(node->dht().self().incarnation)});
   EXPECT_FALSE(node->dht().status().ranges.at(0).answers_reads);
 }
 
-TEST_F(VoteRules, HolderResignsWhenAskedButOnlyInItsOwnEpoch) {
+TEST_F(VoteRules, HolderResignsAsItAcceptsItsDropButOnlyInItsOwnEpoch) {
   script_voters();
-  announce(config(2, 0));
+  Config current = config(2, 1);
+  // No edit suspends the last holder in a region.
+  current.members.front().peer.region = node->dht().self().region;
+  announce(current);
   const auto answers_reads = [&] { return node->dht().status().ranges.at(0).answers_reads; };
-  const auto resigns_in = [&](Epoch epoch) {
-    wire::Resignation asked;
-    *asked.add_ranges() = range_epoch(config(epoch, 0));
-    return ask<wire::Resignation>(puppets.front(), method::kResign, asked).ranges_size() > 0;
+  const auto accepts_suspension_in = [&](Epoch epoch) {
+    wire::Proposal asked = edit_proposal(config(epoch, 1), 1000, node->dht().self());
+    asked.set_is_second_phase(true);
+    return propose(asked).is_for_range(0);
   };
   ASSERT_TRUE(world.run_until(answers_reads));
-  EXPECT_FALSE(resigns_in(1));
-  EXPECT_FALSE(resigns_in(3));
+  EXPECT_FALSE(accepts_suspension_in(1));
+  EXPECT_FALSE(accepts_suspension_in(3));
   EXPECT_TRUE(answers_reads());
-  EXPECT_TRUE(resigns_in(2));
+  EXPECT_TRUE(accepts_suspension_in(2));
   EXPECT_FALSE(world.run_until(answers_reads, kLease));
-  // The asker has given up, so the holder ends the epoch itself.
+  // The proposer has given up, so the holder ends the epoch itself.
   EXPECT_TRUE(proposes());
 }
 
-TEST_F(VoteRules, ProposerReportsAResignationOnlyOnceItHasHeardOfIt) {
+TEST_F(VoteRules, AnAcceptedEditSurvivesAPowerCutAsAWholeValueAndBarsAnotherEdit) {
   const Config current = config(1, kVoters - 1);
-  vote_time = 1500ms;
-  script_voters(successor_without(current, puppets[0].info));
-  script<wire::Resignation>(puppets[0], method::kResign, std::identity(), 1s);
   announce(current);
-  // The restart gives it something to propose, and counts as a promise to every holder.
+  wire::Proposal asked = edit_proposal(current, 5, puppets[0].info);
+  asked.set_is_second_phase(true);
+  ASSERT_TRUE(propose(asked).granted());
+  EXPECT_FALSE(propose(edit_proposal(current, 6, puppets[1].info)).granted());
   restart_after_power_cut();
-  ASSERT_TRUE(proposes());
-  world.run_for(900ms);
-  EXPECT_TRUE(resigned.empty());
-  world.run_for(200ms);
-  EXPECT_EQ(resigned, std::vector{static_cast<uint64_t>(puppets[0].info.incarnation)});
+  const wire::Vote vote = propose(proposal(current, 1000));
+  ASSERT_EQ(vote.accepted().configs_size(), 1);
+  EXPECT_EQ(from_wire(vote.accepted().configs(0)), edited(current, asked.edit()));
+}
+
+TEST_F(VoteRules, AnEditOfALowerBallotIsRefused) {
+  const Config current = config(1, kVoters - 1);
+  announce(current);
+  ASSERT_TRUE(propose(edit_proposal(current, 5, puppets[0].info)).granted());
+  wire::Proposal lower = edit_proposal(current, 4, puppets[0].info);
+  lower.set_is_second_phase(true);
+  EXPECT_FALSE(propose(lower).granted());
+  EXPECT_FALSE(propose(proposal(current, 4)).granted());
 }
 
 }  // namespace
