@@ -1,7 +1,5 @@
 # Juries: reads that are current whichever clocks stop
 
-
-
 ## The problem
 
 A holder answers under a lease, and a frozen machine's clock stands still, so it can believe in a lease that ended long ago.
@@ -138,22 +136,7 @@ Any peer may tell any time, and it does no harm if two believe that they have on
 It can also if all three juries of a panel were overruled alive. Both end when the overruled hear of it, as does their serving their own ranges.
 Three ways to close that too were thought through: a list of overruled juries that votes hand on, an era in the time's high bits, and never using a panel again. Each leaves panels dead for good after a recovery that stops halfway.
 
-### Extensions, a separate step (`extending.pml`)
-
-A holder that hears no majority may keep serving while its range can save nothing without it.
-
-- It summons its panel with its ranges, its present end, and a new end of at most its shared time plus a lease. Guests cannot. The account pays.
-- A juror that would take a telling notes the new end for those ranges, within its horizon, **if its own time for that jury is before the present end**. With a majority of all three juries the holder has the new end, and answers for a lease longer.
-- A reply to a telling lists the noted ranges that end after the told time. The teller passes on those that overlap each asker's ranges. For them the time does not count as told, and the asker asks again for that end.
-- A request to a teller names the ranges that were found extended, and the telling passes them on. Jurors then refuse to extend those for 10 s. So an extension holds up a write for at most two leases.
-- A vote states the latest end that the juror has noted, or its horizon, and the configuration keeps that as `extended_until` by the rule for `decided_at`. A jury takes no telling of an earlier time. So no list is handed over, and the panel's other juries are told meanwhile.
-- A juror keeps a bounded number, and forgets each 10 s after its end. It then takes no telling of a time before that end either.
-
-| rule | without it |
-| --- | --- |
-| EXTENDED_BY_A_MAJORITY, TELLINGS_SHOW_EXTENSIONS | The telling misses the extension. |
-| ONLY_A_RUNNING_LEASE | The holder extends a lease after the write was saved. |
-| ACCEPTED_EXTEND_NOTHING, EPOCHS_KEEP_EXTENSIONS | The jurors that noted it are replaced. |
+[A holder that has lost its voters](through-a-cut.md) is a separate step.
 
 ### The price
 
@@ -206,8 +189,7 @@ Each assumes what the others show, as [the earlier ones](models.md) do.
 | | 3 voters, and an epoch within their [term](fences.md#terms) first | 5,359,953 |
 | `dating` | 3 voters and a newcomer, 1 old disk at a time, two epochs | 1,298,822 |
 | | 5 voters, 2 old disks | 95,694,798 |
-| `hearing` | 2 panels of 2 juries, 1 recovery | 281,924 |
-| `extending` | 3 jurors, 1 change, 2 extensions | 237,546 |
+| `hearing` | 2 panels of 2 juries, 1 recovery | 1,986,948 |
 
 They leave out seven voters, splits, the quorums of clean stops and unsaved votes, and the code. For those quorums the argument is Paxos's own: each meets every majority in a disk that is not old, and that disk has the horizon.
 ACCEPTED_DATE_NOTHING was not in the prototype. `succeeding.pml` lets an accepted voter go on promising, which is right for waits but loses a number with two old disks.
@@ -237,55 +219,34 @@ Its holders computed their ends from a memory of the time's leaps, and each adop
 
 ## What building it changed
 
-In the patch, lookups rest on juries. **Records are still confirmed, and extensions are not built.**
-
 | the design said | the code does | why |
 | --- | --- | --- |
 | A voter keeps the promised end for each holder. | It keeps none. | It still waits out its promise by its own clock, which takes its shared time past the end. [Quick suspensions](fences.md) will need the field. |
-| A search whose proof fails is repeated. | Its doubtful lookups count as not covered. | Results rest on confirmed records, so an old lookup can only miss some. The repeat was a free fallback to confirmations. |
+| A search whose proof fails is repeated. | It is `partial`, without the results whose records are in doubt. | An old lookup can only miss images. The repeat was a free fallback to confirmations. |
 | The account pays for a late hearing. | Only down to its last third. After a failure, from the small purse. | With no panel in reach, five searches emptied the account, and none could pay for its rechecks. |
 | The next slot has another teller. | An asker also skips a teller whose answer is overdue. | In a small network one peer leads many juries. Its death cost up to 4 s. |
 | A recovery takes the horizons of all peers. | One that calls only the neighbours also hears a panel, or else calls everybody. | The design had overlooked that a large network's recovery musters only some. |
-| A horizon never falls, and counts in full. | A clean stop takes it back to a lease ahead. It counts a lease less unless the epoch ends one, and tellings stay a lease below it. | Waves of restarts need restarted voters. With horizons that made the time leap, only 94.9% of one kind of request succeeded. The patch has the changed `dating.pml`, which holds in 1,032,788 states. |
+| A horizon never falls, and counts in full. | A clean stop takes it back to a lease ahead. It counts a lease less unless the epoch ends one, and tellings stay a lease below it. | Waves of restarts need restarted voters. With horizons that made the time leap, only 94.9% of one kind of request succeeded. |
 | A teller waits for a leap to spread. | Not below 96 peers. | It would put off the first writes after a power cut, and such a network can afford rechecks. |
 | A summons names the epoch that its sender knows. | It has a digest of the voters, and the juries of one range share a reply. | Each suspension would have had the voters listed again, 64 times in a reply. |
 
 A recheck or a further summons that succeeds while nothing queues is paid back. So a cut that hides every panel leaves a small network's searches complete, and an overload does not.
 A search that needs over 24 rechecks at once is `partial` in any case.
 
-## The state of the patch
+## From the first build to the product
 
-It deletes keepers, relays and their two models, and rewrites the manual. It adds 1,702 lines to `src` and removes 1,116, so **`dht` grows**.
+The first build confirmed records, and learned no regions. Unlabelled peers in three regions 150 ms apart then had a p50 of 329 ms and a p99 of 460, where 0.6.0 has 481 and 610. Six stress and outage tests failed with it.
+We guessed at a teller on a thin line, and at hearings whose three juries must all be on time. Both guesses were wrong. Each change below was measured alone, in the simulator.
 
-| real peers without labels, in three regions 150 ms apart; one run a figure | p50, ms | p99, ms | datagrams a search |
-| --- | --- | --- | --- |
-| 24 peers, ad6085a2 | 481 | 610 | 116 |
-| 24 peers, the patch | 329, 333 | 460, 460 | 160, 135 |
-| 12 peers, the patch | 326 | 465 | 97 |
+| change | why | gain |
+| --- | --- | --- |
+| Records rest on the hearing | A search then confirms nothing, and has one kind of read. `--always-confirm` goes. | The calm p99 among 120 peers fell from 75 to 52 ms. On 24 machines confirmations had been 5 to 7 datagrams of a peer's second. |
+| A message of several datagrams is finished, though its call is hedged | Confirmations had spread the records' replies by chance. Without them all came at once, and [overran short buffers](bugs/short-buffers-are-overrun.md). | 75% of the usual searches complete on such lines, then 100%. |
+| A queue on the own line shuts the door only after 0.5 s | A search's last replies are those of slow peers, so the last seven ages were a biased sample. Healthy peers refused searches beside one capped machine. | Refusals in 0 of 5 seeds. Subtracting the queue that the senders report failed, since a datagram that has queued reports an old one. Waiting 1 s was too slow for a real queue. |
+| Late jurors are replaced only when a search waits for them | Under three times the load, hearings had grown from 3 to 26 datagrams of a peer's second, mostly for searches that were late anyway. | Not measured alone. |
+| But no later than 0.3 s after the first read | The first form was wrong. A search whose reads took all its time had none left for that or for rechecks, and was `busy`. | With one team of 16 peers dead, 7 of 20 seeds passed, and now all. That also needed a second panel to be paid for like a hedge. |
+| A hearing that puts over four answers in doubt is repeated at another panel, and a vote states what the juror was told, not its clock | After a power cut the time leaps, and a jury whose epoch ended just then passed that on before the leases had followed. | The first part alone took four restarted voters among 150 peers from 95.6% of searches complete to over 97%. |
 
-All searches were complete, and the patch confirmed no lookup in the two runs that counted that. Records are still confirmed and no region is learned, so this is far from the prototype's 158 ms.
-The datagrams rose. The patch's base has other changes since ad6085a2 too, and we did not tell those apart.
-
-| check | result |
-| --- | --- |
-| the simulator: 16 plain seeds, 12 `--wide`, and 28 `--wide freeze --uneven` with any number of machines frozen | No failure. Only 8 of the last ran on the final patch. |
-| 45 tests of the rules, of costs, and of a frozen holder beside frozen juries | Pass. |
-| `dht_tests` and `scenario_tests` | 568 of 921 had passed when we stopped. `KnownStops.OneOfTwoSlowLonePeersLeaves` expects an open bug that did not show. Another such bug is fixed: a crowd's search over long paths. |
-| 34 of the 38 outage and stress tests | **Three fail,** which pass without the patch. See below. A fourth led to the change of the horizon, and now passes. |
-| real peers with frozen clocks, tried by a model that did not write it, before that change | No wrong answer in 10 runs with power cuts, clean restarts, old disks and a leap. After a `recover` beside 10 frozen peers of 24, the thawed side gave old answers in 5 of 12 runs, and without the patch in 4 of 5. |
-
-| fails, and is not traced | misses |
-| --- | --- |
-| `TwelvePeers.ThreeTimesCapacity` | Service is back after 35 s, against 5. |
-| `Teams.OneMachineHasThreeQuartersOfTheLineItNeeds` | 97.25% of publishes within 5 s, against 99.9. The search p99 is 1.66 times calm, against 1.5. |
-| `Teams.ATwentiethLoseHalfTheirDatagrams` | The search p99 is 1.65 times calm. |
-
-Before it may be merged:
-
-1. Mend those three. Our guesses are a teller on a thin line, and a hearing whose three juries must all be on time.
-2. Run what has not run: the other unit tests, all tests of real processes, clang-tidy, the sanitizers, a long campaign of seeds, and the patch's 24 new mutations, which are only known to apply.
-3. Give tests to the clean stop's horizon and to a recovery that calls only the neighbours. Have someone else check the rewritten `proof_rules_test.cpp`.
-4. Measure a leap in a large network. An epoch that needs crashed voters causes one, and a jury whose epoch ends just then passes it on before the leases have followed.
-5. Then let records rest on hearings, learn regions, and build the extensions.
+Another model then failed to break it in 91 rounds of frozen clocks on 5 to 100 real peers.
 
 [Writes that do not wait for a late holder](fences.md) build on the ends, and on the call that waits until a time is told.

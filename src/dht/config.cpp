@@ -50,6 +50,13 @@ void Config::Times::raise_to(const Times& other) {
   told = std::max(told, other.told);
   promised_until = std::max(promised_until, other.promised_until);
   fence = std::max(fence, other.fence);
+  std::ranges::for_each(other.drops, std::bind_front(&Times::add, this));
+}
+
+void Config::Times::add(const Drop& drop) {
+  const auto known = std::ranges::find(drops, drop.holder, &Drop::holder);
+  Drop& latest = known != drops.end() ? *known : drops.emplace_back();
+  latest = std::max(latest, drop);
 }
 
 std::optional<size_t> Config::place_of(Incarnation incarnation) const {
@@ -258,11 +265,22 @@ wire::Times to_wire(const Config::Times& times) {
   out.set_told(times.told.count());
   out.set_promised_until(times.promised_until.count());
   out.set_fence(times.fence.count());
+  for (const auto& [holder, end] : times.drops) {
+    wire::Times::Drop& drop = *out.add_drops();
+    drop.set_holder(static_cast<uint64_t>(holder));
+    drop.set_end(end.count());
+  }
   return out;
 }
 
 Config::Times from_wire(const wire::Times& times) {
-  return {Duration(times.told()), Duration(times.promised_until()), Duration(times.fence())};
+  Config::Times out{.told = Duration(times.told()),
+                    .promised_until = Duration(times.promised_until()),
+                    .fence = Duration(times.fence())};
+  for (const wire::Times::Drop& drop : times.drops()) {
+    out.drops.emplace_back(Incarnation{drop.holder()}, Duration(drop.end()));
+  }
+  return out;
 }
 
 wire::Config to_wire(const Config& config) {

@@ -28,6 +28,14 @@ inline constexpr Epoch kEpochLeap = 256'000;
 
 enum class Role : uint8_t { witness, filling, serving };
 
+// A holder that an epoch has left out, and a time by which its lease has ended.
+struct Drop {
+  Incarnation holder{};
+  Duration end{};
+
+  auto operator<=>(const Drop&) const = default;
+};
+
 struct Member {
   PeerInfo peer;
   Role role = Role::witness;
@@ -82,7 +90,10 @@ struct Config {
     Duration promised_until{};
     // The leases of all dropped holders end by then, so no write is saved until it has been told to the juries.
     Duration fence{};
+    // Nor until these have been named to their panels.
+    std::vector<Drop> drops{};
 
+    void add(const Drop& drop);
     void raise_to(const Times& other);
     bool operator==(const Times& /*other*/) const { return true; }
   };

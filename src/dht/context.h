@@ -6,6 +6,7 @@
 #include "dht/config.h"
 #include "dht/dht.h"
 #include "dht/directory/directory.h"
+#include "dht/juries/drops.h"
 #include "dht/juries/fences.h"
 #include "dht/liveness/control_account.h"
 #include "dht/liveness/verdict.h"
@@ -38,6 +39,7 @@ struct Context {
   Time mustered_until{};
   NetworkClock network_clock{runtime.clock, store};
   Fences fences{runtime, rpc, directory};
+  Drops drops{runtime, rpc, directory};
   Neighbours neighbours{now()};
   ControlAccount account{};
 

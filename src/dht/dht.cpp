@@ -167,6 +167,10 @@ struct Dht::Parts {
       context.self.is_established = false;
       Identity{context.self.id, context.self.address.text()}.save(context.store);
     }
+    // Without waiting for a write, so that the next epoch need not list them.
+    for (const Drop& drop : replica.leads() ? replica.config().times.drops : std::vector<Drop>()) {
+      std::ignore = context.drops.name(drop);
+    }
     loads.epoch_changed(replica, earlier);
     replicator.epoch_changed(replica.config().range);
     detours.epoch_changed();

@@ -22,7 +22,8 @@ class ReplicaView {
   // Those two trust this peer's clock, which stands still in some frozen machines. This gives, in order, the keys
   // for which the copy has every write that was acknowledged before this call, whatever the clock did.
   virtual Future<std::vector<Key>> confirm(std::vector<Key> keys) = 0;
-  // Nothing unless it `can_answer`. No write is saved without this holder until that time has been told to the juries.
+  // Nothing unless it `can_answer`, or has only lost its voters. No write is saved without this holder until that time
+  // has been told to the juries, and named as its drop.
   virtual std::optional<Duration> lease_end(Key key) const = 0;
   // How often this run has been admitted as a holder. While it stays the same, no range was lost and got back.
   virtual uint32_t admissions() const = 0;

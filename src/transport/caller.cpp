@@ -117,7 +117,7 @@ void Caller::wait(Call& call) {
   Time until = call.deadline;
   if (call.request.has_due()) {
     until = std::min(until, now + kBurstGap);
-  } else if (call.is_pursued()) {
+  } else if (call.is_pursued() && (call.options.resend || !call.awaits_rescue)) {
     const Duration longest = std::min(kLongestPatience, call.options.timeout / kLeastTries);
     const Duration patience = channel_.routes().is_silent(call.to.address) ? call.options.timeout : call.patience;
     until = std::min(until, now + std::min(patience, std::max(longest, first_patience(call))));

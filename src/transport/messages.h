@@ -62,7 +62,7 @@ struct CallOptions {
   // A request that is still queued at the other peer after this long is dropped there.
   Duration timeout = 1s;
   // Whether to send again after a silence. Callers that hedge through other peers turn it off. A message of
-  // several datagrams is finished all the same, since most of it has probably arrived.
+  // several datagrams is still asked for once after each progress, since most of it has probably arrived.
   bool resend = true;
   // How long the handler normally keeps the request on purpose. That much silence is not taken for loss.
   Duration expected_hold = 0s;

@@ -21,6 +21,9 @@ mtype = {NONE, TOLD_BY_A_MAJORITY, HEARD_BY_A_MAJORITY, COUNT_ONE_EPOCH, RESTART
 #ifndef CHANGES
 #define CHANGES 1
 #endif
+#ifndef NAMED
+#define NAMED 0
+#endif
 #define PEERS (VOTERS + 1)
 #define FIRST_VOTERS ((1 << VOTERS) - 1)
 #define ALL ((1 << PEERS) - 1)
@@ -42,6 +45,8 @@ bool is_proposed, a_vote_is_late, a_horizon_is_late;
 /* The peers. `horizon` is on disk. */
 byte epoch[PEERS];
 byte accepted, told, horizon, on_old_disks;
+/* With -DNAMED=1 the time is that of one holder's drop. A juror then gives the epoch's time only as of its seating. */
+byte seated_late;
 
 /* The telling, and then the hearing. */
 bool is_told;
@@ -93,7 +98,7 @@ init {
     voters[0] = FIRST_VOTERS; named[0] = FIRST_VOTERS;
     /* The telling may lie before the first epoch, so that one change of the voters stands for any number. */
     if
-    :: is_told = true; decided_late[0] = true
+    :: is_told = true; decided_late[0] = true; seated_late = NAMED * ALL
     :: true
     fi
   }
@@ -104,7 +109,11 @@ init {
        :: !is_proposed && newest < CHANGES -> propose()
        :: is_proposed && MINE == newest && HAS(voters[newest]) && !HAS(accepted_by) -> accept()
        :: is_proposed && SETTLED -> decide()
-       :: MINE < newest -> MINE++; REMOVE(accepted)
+       :: MINE < newest -> MINE++; REMOVE(accepted);
+          if
+          :: NAMED && decided_late[MINE] && (!HAS(named[MINE - 1]) || COUNT(voters[MINE - 1]) != COUNT(voters[MINE])) -> ADD(seated_late)
+          :: else
+          fi
        :: MINE == newest && HAS(named[newest]) -> REMOVE(on_old_disks)
        :: restart()
 
@@ -115,7 +124,7 @@ init {
        :: !is_told && COUNT(answered_by) >= MAJORITY(polled_epoch) - (BROKEN == TOLD_BY_A_MAJORITY) ->
           is_told = true; answered_by = 0; polled_epoch = 0
        /* One answer that has the time makes the hearing right, so only the others are counted. */
-       :: is_told && IS_JUROR && IS_COUNTED && !HAS(told) && !decided_late[MINE] &&
+       :: is_told && IS_JUROR && IS_COUNTED && !HAS(told) && !(NAMED -> HAS(seated_late) : decided_late[MINE]) &&
           (!HAS_ACCEPTED || MEET(MINE) || BROKEN == HEARD_WHILE_MAJORITIES_MEET) -> ADD(answered_by)
        fi;
        peer = 0; any = 0;

@@ -69,6 +69,7 @@ void Leases::beat() {
     next_retry_ = now + neighbours_.stretch(kAskWitnessesAfter);
   }
   watch_leases();
+  replicas_.clearance().renew(replicas_.all());
 }
 
 void Leases::add_routine_claims(Round& round, Round& extras, Replica& replica) {

@@ -111,6 +111,12 @@ Config::Times Proposer::times_of(const Config& current, const wire::Successors& 
   // A filling holder answers nothing, whatever its lease. Nor does one that served until the epoch before, since a run
   // goes from serving to filling only when it has itself found damage, and stopped answering.
   Config::Times times = times_after(current, votes, std::ranges::any_of(current.peers(Role::serving), may_answer_on));
+  for (const PeerInfo& holder : current.peers(Role::serving)) {
+    if (may_answer_on(holder)) {
+      times.add({holder.incarnation, times.fence});
+    }
+  }
+  std::erase_if(times.drops, [this](const Drop& drop) { return drop.end == 0s || context_.drops.is_named(drop); });
   times.fence = context_.fences.is_told(times.fence) ? 0s : times.fence;
   return times;
 }

@@ -46,6 +46,10 @@ wire::ReplicaNote migrated(wire::ReplicaNote note) {
 
 Replica::Replica(Config config, Incarnation self, Time now, std::optional<Replica> earlier)
     : config_(std::move(config)), place_(config_.place_of(self)), learned_at_(now), last_contact_(now) {
+  const bool sits_on = earlier && earlier->place_ && earlier->me()->votes &&
+                       earlier->config_.epoch + 1 == config_.epoch && earlier->config_.rebuild == config_.rebuild &&
+                       earlier->config_.voter_count() == config_.voter_count();
+  seated_at_ = sits_on ? earlier->seated_at_ : config_.times.told;
   for (const Member& member : config_.members) {
     Tie tie{.tried_through = now};
     known_since_.push_back(now);

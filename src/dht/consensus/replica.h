@@ -98,6 +98,9 @@ class Replica {
   bool dates_promises() const { return place_ && !noted_.has_accepted(); }
   // The latest that a majority of one epoch's voters have each stated.
   Duration lease_end() const { return holding_.lease_end; }
+  // What the jury had been told when this run became one of so many voters. Any majority of those that were seated
+  // before a drop was named includes one that remembers it.
+  Duration seated_at() const { return seated_at_; }
   // Whether no later voters can have been told a time without some of any majority of the present ones.
   bool may_be_heard() const;
   std::optional<Time> granted_at(size_t voter) const { return ties_[voter].granted_at; }
@@ -208,6 +211,7 @@ class Replica {
   Time contested_until_{};
   bool is_newly_admitted_ = false;
   bool resigned_ = false;
+  Duration seated_at_{};
   uint64_t tickets_ = 0;
 
   Holding holding_;

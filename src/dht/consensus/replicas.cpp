@@ -450,7 +450,9 @@ bool Replicas::is_long_unable(Key key) const {
 }
 
 std::optional<Duration> Replicas::lease_end(Key key) const {
-  return can_answer(key) ? std::optional(containing(key)->lease_end()) : std::nullopt;
+  const Replica* replica = containing(key);
+  const bool has_one = can_answer(key) || (!is_closed_ && replica != nullptr && clearance_.covers(*replica));
+  return has_one ? std::optional(replica->lease_end()) : std::nullopt;
 }
 
 Duration Replicas::end_of_promise(Time heard, Duration length) {
@@ -469,7 +471,7 @@ std::optional<JurySeats::Seat> Replicas::seat_at(Key key) const {
     return std::nullopt;
   }
   const Config& config = replica->config();
-  Seat seat{config.range, config.epoch, config.rebuild, config.times.told, {}};
+  Seat seat{config.range, config.epoch, config.rebuild, config.times.told, replica->seated_at(), {}};
   for (const Member& member : config.members) {
     seat.voters.insert(seat.voters.end(), member.votes ? 1 : 0, {member.peer.id, member.peer.contact()});
   }

@@ -4,6 +4,7 @@
 #include <map>
 #include <vector>
 
+#include "dht/consensus/clearance.h"
 #include "dht/consensus/confirmer.h"
 #include "dht/consensus/horizon.h"
 #include "dht/consensus/lineage.h"
@@ -28,6 +29,7 @@ class Replicas : public ReplicaView, public JurySeats {
   std::map<Key, Replica>& all() { return replicas_; }
   const std::map<Key, Replica>& all() const { return replicas_; }
   Lineage& lineage() { return lineage_; }
+  Clearance& clearance() { return clearance_; }
   Horizon& horizon() { return horizon_; }
   const Juror& juror() const { return juror_; }
   // Of a lease that is asked for until `length` after that moment.
@@ -115,6 +117,7 @@ class Replicas : public ReplicaView, public JurySeats {
   OverruledCopies overruled_{context_.store};
   Lineage lineage_{context_, replicas_};
   Confirmer confirmer_{context_, *this};
+  Clearance clearance_{context_};
   Horizon horizon_{context_.clock(), context_.store, context_.rpc.shared_clock()};
   Juror juror_{context_.rpc, *this};
   bool is_closed_ = false;

@@ -13,17 +13,11 @@ constexpr Duration kLongestGap = 10ms;
 constexpr Duration kFirstPause = 4ms;
 constexpr Duration kLastPause = 64ms;
 constexpr Duration kRoutesPoll = 1s;
-constexpr int kSummonsesOfAHearing = 18;
-
-bool has_heard(const Poll& poll, size_t panel) {
-  return std::ranges::all_of(panel_number(panel), [&](Jury jury) { return poll.has_answered(jury); });
-}
 
 }  // namespace
 
 Hearings::Hearings(Runtime& runtime, transport::Rpc& rpc, const Directory& directory)
     : context_(runtime, rpc, directory),
-      directory_(directory),
       panel_(static_cast<uint64_t>(directory.self().id) % kPanels),
       timer_(runtime.clock) {}
 
@@ -43,8 +37,9 @@ void Hearings::begin() {
   next_at_ = context_.runtime.clock.now() + std::min(usual / kHearingsUnderWay, kLongestGap);
   const std::shared_ptr<Hearing> hearing = std::exchange(next_, nullptr);
   hearing->panels_ = {panel_};
-  hearing->poll_ = std::make_shared<Poll>(context_, 0s, [this, &heard = *hearing](const Poll& so_far) {
-    const auto panel = std::ranges::find_if(heard.panels_, std::bind_front(has_heard, std::cref(so_far)));
+  hearing->poll_ = std::make_shared<Poll>(context_, Summons(), [this, &heard = *hearing](const Poll& so_far) {
+    const auto panel = std::ranges::find_if(
+        heard.panels_, [&](size_t tried) { return so_far.have_all_answered(panel_number(tried)); });
     if (panel != heard.panels_.end() && !heard.told_) {
       heard.told_ = so_far.latest();
       panel_ = panel == heard.panels_.begin() ? panel_ : *panel;
@@ -138,7 +133,7 @@ void Hearings::warm_up() { tasks_.spawn(hear_once_routes_are_known()); }
 Task<> Hearings::hear_once_routes_are_known() {
   do {
     co_await Sleep(context_.runtime.clock, kRoutesPoll, kRoutesPoll);
-  } while (!directory_.covers_ring());
+  } while (!context_.directory.covers_ring());
   co_await hear();
 }
 

@@ -56,7 +56,6 @@ class Hearings {
   size_t other_panel(const std::vector<size_t>& tried);
 
   PollContext context_;
-  const Directory& directory_;
   size_t panel_;
   bool are_failing_ = false;
   uint64_t late_ = 0;

@@ -23,12 +23,35 @@ Task<> Juror::take_telling(Summons summons, std::function<void(std::string)> rep
   if (co_await seats_.remember(summons.to_tell)) {
     time_.hear(summons.to_tell);
     told_ = std::max(told_, summons.to_tell);
+    if (summons.about != Incarnation::unknown) {
+      note_drop({summons.about, summons.to_tell});
+    }
     reply(testify(summons, &JurySeats::Seat::may_be_told).bytes());
   }
 }
 
+void Juror::note_drop(Drop drop) {
+  // Those of half an hour, when a hundredth of a large network is stalled.
+  constexpr size_t kMostDrops = 1024;
+  if (drop.holder == kEveryHolder) {
+    any_dropped_at_ = std::max(any_dropped_at_, drop.end);
+  } else if (drops_.push_back(drop); drops_.size() > kMostDrops) {
+    any_dropped_at_ = std::max(any_dropped_at_, drops_.front().end);
+    drops_.pop_front();
+  }
+}
+
+Duration Juror::last_drop_of(Incarnation holder) const {
+  Duration last = any_dropped_at_;
+  for (const Drop& drop : drops_) {
+    last = std::max(last, drop.holder == holder ? drop.end : 0s);
+  }
+  return last;
+}
+
 Testimony Juror::testify(const Summons& summons, bool JurySeats::Seat::* counts) const {
-  Testimony testimony{.latest = told_, .items = {}};
+  const bool is_about_one = summons.about != Incarnation::unknown;
+  Testimony testimony{.latest = is_about_one ? last_drop_of(summons.about) : told_, .items = {}};
   std::optional<JurySeats::Seat> seat;
   for (const auto& [jury, digest] : summons.items) {
     if (!seat || !seat->range.contains(key_of_jury(jury))) {
@@ -45,7 +68,7 @@ Testimony Juror::testify(const Summons& summons, bool JurySeats::Seat::* counts)
       if (digest != digest_of(seat->voters)) {
         item.voters = seat->voters;
       }
-      testimony.latest = std::max(testimony.latest, seat->told);
+      testimony.latest = std::max(testimony.latest, is_about_one ? seat->seated : seat->told);
     }
   }
   return testimony;

@@ -1,9 +1,11 @@
 // A voter's side of hearings and tellings. See tests/models/juries.pml.
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <vector>
 
+#include "dht/config.h"
 #include "dht/juries/summons.h"
 #include "transport/rpc.h"
 
@@ -19,6 +21,7 @@ class JurySeats {
     uint64_t rebuild = 0;
     // See Config::Times.
     Duration told{};
+    Duration seated{};
     std::vector<JuryVoter> voters;
     // This very run is one of them, and no later voters can have been told without some of these.
     bool may_be_heard = false;
@@ -42,11 +45,16 @@ class Juror {
 
  private:
   Task<> take_telling(Summons summons, std::function<void(std::string)> reply);
+  void note_drop(Drop drop);
+  Duration last_drop_of(Incarnation holder) const;
   Testimony testify(const Summons& summons, bool JurySeats::Seat::* counts) const;
 
   transport::SharedClock& time_;
   JurySeats& seats_;
   Duration told_{};
+  // The latest that were named, and a time that stands for all others.
+  std::deque<Drop> drops_;
+  Duration any_dropped_at_{};
   TaskScope tasks_;
 };
 

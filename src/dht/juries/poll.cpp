@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "dht/config.h"
 #include "dht/routing_methods.h"
+#include "dht/timing.h"
 
 namespace mosaic::dht {
 namespace {
@@ -15,12 +17,28 @@ constexpr Duration kCallTimeout = 2s;
 
 }  // namespace
 
-Poll::Poll(PollContext& context, Duration to_tell, std::function<bool(const Poll&)> has_enough)
-    : context_(context), to_tell_(to_tell), has_enough_(std::move(has_enough)) {}
+Duration PollContext::wait_to_tell(Duration time) const {
+  const transport::SharedClock& shared = rpc.shared_clock();
+  const Duration until_it_comes = std::max(time - shared.now(), Duration::zero());
+  // A small network follows a leap at once, and can afford to recheck the leases that it has not renewed yet.
+  const Duration most_for_a_leap = directory.peer_count() < kLeastPeersForTeams ? 0s : kLease;
+  return std::clamp(-shared.age_of(time), until_it_comes, until_it_comes + most_for_a_leap);
+}
+
+Poll::Poll(PollContext& context, Summons matter, std::function<bool(const Poll&)> has_enough)
+    : context_(context), matter_(std::move(matter)), has_enough_(std::move(has_enough)) {}
 
 bool Poll::has_answered(Jury jury) const {
   const auto count = counts_.find(jury);
   return count != counts_.end() && count->second.has_answered;
+}
+
+bool Poll::has_any_answered(std::span<const Jury> juries) const {
+  return std::ranges::any_of(juries, std::bind_front(&Poll::has_answered, this));
+}
+
+bool Poll::have_all_answered(std::span<const Jury> juries) const {
+  return std::ranges::all_of(juries, std::bind_front(&Poll::has_answered, this));
 }
 
 void Poll::summon(std::span<const Jury> juries) { send(juries, false, std::nullopt); }
@@ -54,7 +72,7 @@ void Poll::send(std::span<const Jury> juries, bool to_all_voters, std::optional<
     for (const JuryVoter& voter : std::span(voters.peers).first(std::min(wanted, voters.peers.size()))) {
       if (std::ranges::count(count.asked, voter.contact.incarnation) == 0) {
         count.asked.push_back(voter.contact.incarnation);
-        messages.try_emplace(voter.contact.incarnation, voter, Summons{to_tell_, {}})
+        messages.try_emplace(voter.contact.incarnation, voter, matter_)
             .first->second.second.items.push_back({jury, voters.digest});
       }
     }
@@ -87,7 +105,7 @@ void Poll::call(const JuryVoter& voter, Summons summons) {
     }
     context.calls.erase(call);
   };
-  *call = context_.rpc.start(voter.contact, to_tell_ > 0s ? kTellMethod : kHearMethod, std::move(body),
+  *call = context_.rpc.start(voter.contact, matter_.to_tell > 0s ? kTellMethod : kHearMethod, std::move(body),
                              {.timeout = kCallTimeout, .resend = false}, std::move(on_reply));
 }
 
@@ -104,7 +122,9 @@ void Poll::take_reply(const Summons& summons, Incarnation from, std::string_view
         with_new_voters.push_back(jury);
       }
       const bool had_answered = has_answered(jury);
-      count(jury, from, item);
+      if (testimony.latest < bar_) {
+        count(jury, from, item);
+      }
       has_progressed |= has_answered(jury) != had_answered;
     }
   }

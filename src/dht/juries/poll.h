@@ -11,13 +11,19 @@
 
 namespace mosaic::dht {
 
+inline constexpr int kSummonsesOfAHearing = 18;
+
 // What one kind of a peer's polls shares.
 struct PollContext {
   PollContext(Runtime& runtime, transport::Rpc& rpc, const Directory& directory)
-      : runtime(runtime), rpc(rpc), list(runtime.clock, rpc, directory) {}
+      : runtime(runtime), rpc(rpc), directory(directory), list(runtime.clock, rpc, directory) {}
+
+  // How long until the time has come, and every holder has had time to follow any leap to it.
+  Duration wait_to_tell(Duration time) const;
 
   Runtime& runtime;
   transport::Rpc& rpc;
+  const Directory& directory;
   JuryList list;
   // Calls outlive their polls, because the replies that come too late show who is slow.
   std::list<transport::Rpc::Call> calls;
@@ -28,8 +34,11 @@ class Poll : public std::enable_shared_from_this<Poll> {
  public:
   using Odds = transport::RetryAccount::Odds;
 
-  // With `to_tell` zero it is a hearing. `has_enough` is asked whenever another jury has answered.
-  Poll(PollContext& context, Duration to_tell, std::function<bool(const Poll&)> has_enough);
+  // Each summons is the `matter` with some juries. `has_enough` is asked whenever another jury has answered.
+  Poll(PollContext& context, Summons matter, std::function<bool(const Poll&)> has_enough);
+
+  // Jurors that give this time or a later one are not counted.
+  void count_only_before(Duration time) { bar_ = time; }
 
   // Asks a majority and two of each jury's voters, and later any new ones that their replies name.
   void summon(std::span<const Jury> juries);
@@ -40,6 +49,8 @@ class Poll : public std::enable_shared_from_this<Poll> {
   Task<bool> wait();
 
   bool has_answered(Jury jury) const;
+  bool has_any_answered(std::span<const Jury> juries) const;
+  bool have_all_answered(std::span<const Jury> juries) const;
   // Of all the replies.
   Duration latest() const { return latest_; }
   size_t messages_paid_for() const { return paid_; }
@@ -62,10 +73,11 @@ class Poll : public std::enable_shared_from_this<Poll> {
   void count(Jury jury, Incarnation from, const Testimony::Item& item);
 
   PollContext& context_;
-  const Duration to_tell_;
+  const Summons matter_;
   std::function<bool(const Poll&)> has_enough_;
   std::map<Jury, Count> counts_;
   Duration latest_{};
+  Duration bar_ = Duration::max();
   size_t unanswered_ = 0;
   size_t paid_ = 0;
   Time late_at_;

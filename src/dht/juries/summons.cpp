@@ -14,7 +14,7 @@ uint32_t digest_of(std::span<const JuryVoter> voters) {
 
 std::optional<Summons> Summons::parse(std::string_view bytes) {
   ByteReader reader(bytes);
-  Summons summons{.to_tell = Duration(reader.read<int64_t>()), .items = {}};
+  Summons summons{.to_tell = Duration(reader.read<int64_t>()), .about = reader.read<Incarnation>()};
   while (!reader.done()) {
     summons.items.push_back({reader.read<Jury>(), reader.read<uint32_t>()});
     if (summons.items.back().jury >= kJuries || summons.items.size() > kJuries) {
@@ -26,6 +26,7 @@ std::optional<Summons> Summons::parse(std::string_view bytes) {
 
 std::string Summons::bytes() const {
   std::string out(bytes_of(int64_t{to_tell.count()}));
+  append(out, about);
   for (const Item& item : items) {
     append(out, item.jury);
     append(out, item.digest);

@@ -33,8 +33,13 @@ struct Summons {
 
   // Zero in a hearing.
   Duration to_tell{};
-  std::vector<Item> items;
+  // The holder whose drop is told, or whose drops alone are heard.
+  Incarnation about = Incarnation::unknown;
+  std::vector<Item> items{};
 };
+
+// A recovery does not know whom it drops.
+inline constexpr Incarnation kEveryHolder{UINT64_MAX};
 
 struct Testimony {
   // For the next `juries` items of the summons, which are in one range.

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <set>
 
-#include "dht/config.h"
 #include "dht/routing_methods.h"
 #include "dht/timing.h"
 #include "runtime/bytes.h"
@@ -19,14 +18,10 @@ constexpr std::array<Duration, 2> kPausesBeforeAskingAll = {10ms, 80ms};
 constexpr Duration kTimeToTellEach = 3s;
 constexpr Duration kPauseInTellingEach = 200ms;
 
-bool is_told(const Poll& poll, size_t panel) {
-  return std::ranges::any_of(panel_number(panel), [&](Jury jury) { return poll.has_answered(jury); });
-}
-
 std::vector<Jury> juries_of_untold_panels(const Poll& poll) {
   std::vector<Jury> juries;
   for (size_t panel = 0; panel < kPanels; ++panel) {
-    if (!is_told(poll, panel)) {
+    if (!poll.has_any_answered(panel_number(panel))) {
       std::ranges::copy(panel_number(panel), std::back_inserter(juries));
     }
   }
@@ -36,7 +31,7 @@ std::vector<Jury> juries_of_untold_panels(const Poll& poll) {
 }  // namespace
 
 Teller::Teller(Runtime& runtime, transport::Rpc& rpc, const Directory& directory)
-    : context_(runtime, rpc, directory), directory_(directory), timer_(runtime.clock) {
+    : context_(runtime, rpc, directory), timer_(runtime.clock) {
   rpc.serve(kAskTellerMethod, [this](transport::Request request) { take(std::move(request)); });
 }
 
@@ -54,16 +49,9 @@ void Teller::take(transport::Request request) {
     request.reply(std::string(bytes_of(int64_t{told_.count()})));
     return;
   }
-  requests_.push_back({needed, slot_end, context_.runtime.clock.now() + wait_for(slot_end), std::move(request.reply)});
+  requests_.push_back(
+      {needed, slot_end, context_.runtime.clock.now() + context_.wait_to_tell(slot_end), std::move(request.reply)});
   tell_what_is_due();
-}
-
-Duration Teller::wait_for(Duration time) const {
-  const transport::SharedClock& shared = context_.rpc.shared_clock();
-  const Duration until_it_comes = std::max(time - shared.now(), Duration::zero());
-  // A small network follows a leap at once, and can afford to recheck the leases that it has not renewed yet.
-  const Duration most_for_a_leap = directory_.peer_count() < kLeastPeersForTeams ? 0s : kLease;
-  return std::clamp(-shared.age_of(time), until_it_comes, until_it_comes + most_for_a_leap);
 }
 
 void Teller::tell_what_is_due() {
@@ -88,7 +76,7 @@ void Teller::tell_what_is_due() {
 
 Task<> Teller::tell(Duration time) {
   ++tellings_;
-  const auto poll = std::make_shared<Poll>(context_, time,
+  const auto poll = std::make_shared<Poll>(context_, Summons{time},
                                            [](const Poll& so_far) { return juries_of_untold_panels(so_far).empty(); });
   poll->summon(choose_juries());
   for (const Duration pause : kPausesBeforeAskingAll) {
@@ -134,10 +122,9 @@ void Teller::reply_through(Duration slot_end) {
 Task<> Teller::tell_each(std::vector<Jury> juries, Duration time) {
   Clock& clock = context_.runtime.clock;
   context_.rpc.shared_clock().hear(time);
-  co_await Sleep(clock, wait_for(time));
-  const auto poll = std::make_shared<Poll>(context_, time, [&juries](const Poll& so_far) {
-    return std::ranges::all_of(juries, [&](Jury jury) { return so_far.has_answered(jury); });
-  });
+  co_await Sleep(clock, context_.wait_to_tell(time));
+  const auto poll = std::make_shared<Poll>(context_, Summons{time, kEveryHolder},
+                                           [&juries](const Poll& so_far) { return so_far.have_all_answered(juries); });
   poll->summon(juries);
   for (const Time until = clock.now() + kTimeToTellEach; !co_await poll->wait() && clock.now() < until;) {
     co_await Sleep(clock, kPauseInTellingEach);

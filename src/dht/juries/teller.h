@@ -35,8 +35,6 @@ class Teller {
   };
 
   void take(transport::Request request);
-  // How long until the time has come, and every holder has had time to follow any leap to it.
-  Duration wait_for(Duration time) const;
   void tell_what_is_due();
   Task<> tell(Duration time);
   // One of each panel, with as few voters in all as may be.
@@ -44,7 +42,6 @@ class Teller {
   void reply_through(Duration slot_end);
 
   PollContext context_;
-  const Directory& directory_;
   Duration told_{};
   std::vector<Request> requests_;
   Time next_telling_at_{};

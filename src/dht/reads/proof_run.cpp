@@ -90,6 +90,25 @@ Task<> ProofRun::await_verdict(StageNumber stage) {
   review();
 }
 
+// The question serves only the answers that came before it.
+Task<> ProofRun::clear(Incarnation holder) {
+  std::vector<size_t> answers;
+  Drop earliest{holder, Duration::max()};
+  for (size_t index = 0; index < leased_.size(); ++index) {
+    if (leased_[index].holder.incarnation == holder && !is_proven(leased_[index]) &&
+        leased_[index].clearing == Leased::Recheck::unasked) {
+      leased_[index].clearing = Leased::Recheck::asked;
+      answers.push_back(index);
+      earliest.end = std::min(earliest.end, leased_[index].note.end);
+    }
+  }
+  const bool passes = co_await context_.drops.rules_out(earliest);
+  for (const size_t index : answers) {
+    leased_[index].clearing = passes ? Leased::Recheck::passed : Leased::Recheck::failed;
+  }
+  review();
+}
+
 void ProofRun::take(StageNumber stage, const PeerInfo& holder, const LeaseNote& note, std::span<const Key> keys) {
   const Leased leased{stage, holder, note, static_cast<uint32_t>(keys_.size()), static_cast<uint32_t>(keys.size())};
   if (keys.empty() || is_proven(leased)) {
@@ -104,25 +123,32 @@ void ProofRun::take(StageNumber stage, const PeerInfo& holder, const LeaseNote& 
 
 bool ProofRun::is_proven(const Leased& leased) const {
   const std::optional<Duration> told = stages_[leased.stage].hearing->told();
-  return (told && leased.note.end > *told) || leased.recheck == Leased::Recheck::passed;
+  return (told && leased.note.end > *told) || leased.recheck == Leased::Recheck::passed ||
+         leased.clearing == Leased::Recheck::passed;
 }
 
 void ProofRun::review() {
-  const SendTogether together(context_.network);
   const bool is_impatient = context_.clock.now() >= recheck_at_;
-  bool awaits_any = false;
   // The last reads are those of the results, which are worth most if the account cannot pay for all.
   for (size_t index = leased_.size(); index-- > 0;) {
     const Leased& leased = leased_[index];
-    const bool may_be_heard = !stages_[leased.stage].is_over;
-    if (!is_proven(leased)) {
-      if (leased.recheck == Leased::Recheck::unasked && (!may_be_heard || is_impatient)) {
-        recheck(index);
-      }
-      awaits_any |= may_be_heard || leased.recheck == Leased::Recheck::asked;
+    if (!is_proven(leased) && leased.recheck == Leased::Recheck::unasked &&
+        (stages_[leased.stage].is_over || is_impatient)) {
+      recheck(index);
     }
   }
-  if (settled_ && !awaits_any) {
+  // These cost more, so they get what is left.
+  for (const Leased& leased : leased_) {
+    const Stage& stage = stages_[leased.stage];
+    if (!is_proven(leased) && leased.clearing == Leased::Recheck::unasked && stage.is_over && stage.hearing->told()) {
+      hearings_.spawn(clear(leased.holder.incarnation));
+    }
+  }
+  const auto is_open = [this](const Leased& leased) {
+    return !is_proven(leased) && (!stages_[leased.stage].is_over || leased.recheck == Leased::Recheck::asked ||
+                                  leased.clearing == Leased::Recheck::asked);
+  };
+  if (settled_ && std::ranges::none_of(leased_, is_open)) {
     settled_->set();
   }
 }

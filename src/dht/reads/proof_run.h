@@ -52,6 +52,8 @@ class ProofRun {
     uint32_t first_key;
     uint32_t key_count;
     Recheck recheck = Recheck::unasked;
+    // By its panel, for a holder that has lost the voters whom a recheck asks.
+    Recheck clearing = Recheck::unasked;
   };
 
   void begin_stage();
@@ -69,6 +71,7 @@ class ProofRun {
   // Rechecks what no hearing will prove in time, and ends the proof once nothing is awaited.
   void review();
   void recheck(size_t index);
+  Task<> clear(Incarnation holder);
 
   ReadContext& context_;
   bool needs_stage_ = false;

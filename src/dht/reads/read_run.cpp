@@ -42,7 +42,8 @@ ReadContext::ReadContext(Runtime& runtime, transport::Rpc& rpc, Directory& direc
       server(runtime.spare_cores, rpc, directory, replicas, counters),
       latency(runtime.clock, rpc, directory.self()),
       choice(directory, latency, runtime.random),
-      hearings(runtime, rpc, directory) {}
+      hearings(runtime, rpc, directory),
+      drops(runtime, rpc, directory) {}
 
 // The learned tail follows a rising load too slowly, and a hedge cannot help when all queues are long.
 Duration ReadContext::patience(const PeerInfo& holder) {

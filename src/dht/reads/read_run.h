@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "dht/juries/drops.h"
 #include "dht/juries/hearings.h"
 #include "dht/reads/holder_choice.h"
 #include "dht/reads/latency_model.h"
@@ -40,6 +41,7 @@ struct ReadContext {
   LatencyModel latency;
   HolderChoice choice;
   Hearings hearings;
+  Drops drops;
   RecentHandovers handovers;
   // Calls outlive their sessions, because the replies that come too late are the ones that show the tail.
   std::list<transport::Rpc::Call> calls;

@@ -237,7 +237,7 @@ Verdict ReadServer::append_answer(const ServiceQuestion& asked, const Footing& f
     const size_t start = out.size();
     service->answer(key, asked.question.bytes, out);
     // Only now: a pause during the read could have outlasted the lease.
-    if (out.size() - start <= kMaxAnswerBytes && replicas_.can_answer(key)) {
+    if (out.size() - start <= kMaxAnswerBytes && (footing.note ? supports(footing, key) : replicas_.can_answer(key))) {
       if (!asked.is_hedge && (!service->count || service->count(asked.question))) {
         replicas_.count_read(key);
       }

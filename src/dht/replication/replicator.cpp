@@ -311,7 +311,9 @@ void Replicator::flush() {
   for (const std::shared_ptr<Round>& round : rounds) {
     replicas_.containing(round->config.range.first)->note_batch(round->config.epoch, round->entries, context_.now());
     round->holders_waiting = round->config.holder_count();
-    if (!context_.fences.is_told(round->config.times.fence)) {
+    const Config::Times& times = round->config.times;
+    if (!context_.fences.is_told(times.fence) ||
+        !std::ranges::all_of(times.drops, std::bind_front(&Drops::is_named, &context_.drops))) {
       ++round->holders_waiting;
       tasks_.spawn(await_fence(round));
     }
@@ -333,7 +335,14 @@ void Replicator::flush() {
 }
 
 Task<> Replicator::await_fence(std::shared_ptr<Round> round) {
-  round->count_holder(co_await context_.fences.await(round->config.times.fence, context_.now() + kForwardTimeout));
+  const Config::Times& times = round->config.times;
+  std::vector<Future<bool>> namings;
+  std::ranges::transform(times.drops, std::back_inserter(namings), std::bind_front(&Drops::name, &context_.drops));
+  bool is_told = co_await context_.fences.await(times.fence, context_.now() + kForwardTimeout);
+  for (Future<bool>& named : namings) {
+    is_told = is_told && co_await named;
+  }
+  round->count_holder(is_told);
 }
 
 Task<> Replicator::sync(Rounds rounds, std::vector<Promise<bool>> followers) {

@@ -54,7 +54,7 @@ struct JuryStage {
       seat.voters.push_back({network.info(voter).id, network.info(voter).contact()});
       seat.may_be_heard |= voter == peer && !restarted.contains(peer);
     }
-    seat.told = decided_at[jury];
+    seat.told = seat.seated = told_before.at(jury);
     seat.may_be_told = seat.may_be_heard && !have_accepted.contains(peer);
     return seat;
   }
@@ -83,7 +83,7 @@ struct JuryStage {
   std::set<size_t> ahead;
   std::set<size_t> restarted;
   std::set<size_t> have_accepted;
-  std::array<Duration, kJuries> decided_at{};
+  std::array<Duration, kJuries> told_before{};
   RoutingNetwork network{1};
   simulated::World& world = network.world();
 };

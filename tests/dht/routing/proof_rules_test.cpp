@@ -23,11 +23,18 @@ struct Stage : JuryStage {
     world.run_for(5s);
   }
 
+  void name(const Peers& holders, Duration end) {
+    for (const size_t holder : holders) {
+      check(world.run(network[11].drops.name({network.info(holder).incarnation, end})), "its panel is told");
+    }
+  }
+
   // Their leases end now, and that is told.
-  void end_leases(const Peers& holders) {
+  void end_leases(const Peers& holders, bool as_drops = true) {
     const Duration end = now();
     std::ranges::for_each(holders, [&](size_t holder) { network[holder].end_of_lease = end; });
     check(tell(end), "the juries are told");
+    name(as_drops ? holders : Peers(), end);
   }
 
   // They stand still with the `others` from before their leases end until after their drop.
@@ -48,6 +55,7 @@ struct Stage : JuryStage {
       }
     }
     check(world.run(network[11].fences.await(end, network.after(11, 20s))), "the juries are told");
+    name(holders, end);
     std::ranges::for_each(frozen, [this](size_t peer) { world.host(peer).clock().resume(); });
   }
 
@@ -200,10 +208,30 @@ TEST(ProofRules, ARecheckWaitsForSlowVotersButNotForADeadHolder) {
 TEST(ProofRules, APanelThatIsAheadOfAllLeasesIsLeftForAnother) {
   Stage stage;
   const size_t panel = stage.network[0].reads.hearings().panel();
-  stage.decided_at.at(panel_number(panel).front()) = 48h;
+  stage.told_before.at(panel_number(panel).front()) = 48h;
   EXPECT_EQ(stage.doubts_of(kAllHolders), 0);
   EXPECT_NE(stage.network[0].reads.hearings().panel(), panel);
   EXPECT_EQ(stage.confirmers(), Peers());
+}
+
+TEST(ProofRules, AHolderWithoutVotersIsClearedUnlessItsDropMayHaveBeenNamed) {
+  enum Event : uint8_t { nothing, another_is_named, named, new_jurors, forgotten, recovery };
+  for (const Event event : {nothing, another_is_named, named, new_jurors, forgotten, recovery}) {
+    Stage stage;
+    stage.end_leases({3}, event == named);
+    stage.network[3].is_dropped = true;
+    const Duration end = stage.network[3].end_of_lease;
+    const auto run = static_cast<uint64_t>(stage.network.info(3).incarnation);
+    const Panel panel = panel_number(run % kPanels);
+    for (uint64_t other = 1; other <= (event == forgotten ? 3200 : event == another_is_named); ++other) {
+      ASSERT_TRUE(stage.world.run(stage.network[11].drops.name({Incarnation{run + (other * kPanels)}, end})));
+    }
+    stage.told_before.at(panel.back()) = event == new_jurors ? end : 0s;
+    if (event == recovery) {
+      stage.world.run(stage.network[11].fences.teller().tell_each({panel.front()}, end));
+    }
+    EXPECT_EQ(stage.doubts_of(kAllHolders), event <= another_is_named ? 0 : 1) << int{event};
+  }
 }
 
 TEST(ProofRules, NoRecheckIsFree) {

@@ -12,6 +12,7 @@
 #include "dht/directory/peer_table.h"
 #include "dht/flow/admission.h"
 #include "dht/gossip/gossip.h"
+#include "dht/juries/drops.h"
 #include "dht/juries/fences.h"
 #include "dht/juries/juror.h"
 #include "dht/reads/reads.h"
@@ -48,7 +49,8 @@ struct RoutingPeer : ReplicaView, JurySeats {
         admission(host.runtime(), rpc),
         reads(host.runtime(), rpc, directory, *this),
         juror(rpc, *this),
-        fences(host.runtime(), rpc, directory) {
+        fences(host.runtime(), rpc, directory),
+        drops(host.runtime(), rpc, directory) {
     reads.serve(kEcho, {.answer = [this, &host](Key /*key*/, std::string_view question, std::string& out) {
                   host.clock().spend(read_cost);
                   out += question;
@@ -103,6 +105,7 @@ struct RoutingPeer : ReplicaView, JurySeats {
   Reads reads;
   Juror juror;
   Fences fences;
+  Drops drops;
 };
 
 class RoutingNetwork {

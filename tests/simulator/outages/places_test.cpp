@@ -2,6 +2,7 @@
 #include <ranges>
 
 #include "dht/consensus/lineage.h"
+#include "dht/juries/jury.h"
 #include "tests/simulator/outages/three_regions.h"
 
 namespace mosaic::simulator {
@@ -67,6 +68,27 @@ TEST_P(ATenth, IsCutOffAndReturnsWithoutNewsOfRoutes) {
   EXPECT_GE(network.service(kPublish, cut_at, end).share_served(), 0.999);
   EXPECT_LE(network.service(kSearch, normal_from, end).percentile(90) / 1ms,
             network.service(kSearch, cut_at - 10s, cut_at - 2s).percentile(90) / 1ms * 5 / 4);
+}
+
+TEST(FourVotersOfARange, AreCutOffAndItsOtherHoldersKeepSearchesComplete) {
+  ThreeRegions network(150, 150, 1);
+  std::multimap<std::string, size_t, std::greater<>> witnesses_first;
+  for (Peer* peer : network.cluster.running()) {
+    for (const dht::RangeStatus& range : peer->node->dht().status().ranges) {
+      if (range.range.contains(dht::key_of_jury(100))) {
+        witnesses_first.emplace(range.role, network.cluster.machine_of(peer->number));
+      }
+    }
+  }
+  ASSERT_EQ(witnesses_first.size(), dht::kVoters);
+  const auto four = witnesses_first | std::views::values | std::views::take(4);
+  const Time cut_at = network.world.now();
+  cut_off(network, [&](size_t machine) { return std::ranges::count(four, machine) > 0; });
+  network.world.run_for(25s);
+  const Time healed_at = network.world.now();
+  network.world.fabric().heal();
+  network.finish();
+  EXPECT_GE(network.service(kSearch, cut_at, healed_at).share_served(), 0.98);
 }
 
 TEST(ARegion, IsLostForGoodAndSearchesStayCompleteThroughTheRepairs) {

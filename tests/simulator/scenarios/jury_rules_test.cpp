@@ -20,7 +20,7 @@ class JuryRules : public PuppetStage {
   Testimony summon(Duration to_tell = {}) {
     const auto reply =
         world.run(puppets[0].rpc.call(node->dht().self().contact(), to_tell > 0s ? kTellMethod : kHearMethod,
-                                      Summons{to_tell, {{.jury = 0}}}.bytes(), {.timeout = 5s}));
+                                      Summons{.to_tell = to_tell, .items = {{.jury = 0}}}.bytes(), {.timeout = 5s}));
     return Testimony::parse(reply.value().body).value();
   }
   bool is_heard() { return summon().items.at(0).counts; }

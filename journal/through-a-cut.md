@@ -1,0 +1,46 @@
+# Complete searches through a cut
+
+## The problem
+
+A holder needs four of its range's seven voters for a lease. If a random tenth of the peers is cut off, 0.27% of the teams lose that majority, though nearly all still have a holder with every write.
+A search asks 124 teams, so by calculation 29% of all searches are `partial` for as long as the cut lasts. The target is 2%.
+The holder cannot just answer on. Its four voters may be alive on the other side, drop it, and save writes.
+
+## The options
+
+| design | why not |
+| --- | --- |
+| More voters | With 9 or 11, a calculated 12% or 5% of searches stay partial. |
+| **Extensions:** the holder registers a longer lease with a panel, and tellings show that to the droppers | A prototype kept 96 to 100% complete, and [the model](experiments/extending.pml) holds. But the holder must extend before its end is told. With [short ends](fences.md) it has about 350 ms to miss a team-mate, try the witnesses and reach a panel, and a miss is final. An extension also holds up writes, which quick suspensions exist to prevent. |
+| Tellings list the ranges that have dropped a holder | With a hundredth of the peers stalled, that is 3 KB for each of 384 jurors, from one volunteer. |
+| Tellings list the dropped holders | 112 bytes in a calm, but 2 KB in the very outage that it is for. Lateness would make work. |
+| **Each drop is named to one panel, which the holder's incarnation picks** (chosen) | It has no race, holds up no write, and spreads evenly. A drop costs 14 more datagrams, beside its telling and in less time. |
+
+## The protocol
+
+Names in capitals are rules of `tests/models/hearing.pml`, which holds in 1,986,948 states and fails without each.
+
+1. An epoch lists each holder whose lease it ends, with the fence. Later epochs keep the entry until their proposer knows it to be named.
+2. The first holder names it to one jury of that holder's panel, once the time has come. No write is saved before (WRITES_AWAIT_THE_NAMING, NAMED_TO_ITS_OWN_PANEL). A recovery's telling names everyone (RECOVERY_NAMES_EVERYONE).
+3. An asker whose hearing has passed an answer's end asks that panel about the holder, after the answer (CLEARED_AFTER_THE_ANSWER). It needs a majority of each of the three juries to know of no drop as late as that end (CLEARED_BY_EVERY_JURY).
+4. The holder asks the same every 1.5 s, and declines once it is not cleared. Nothing rests on that. It keeps a dropped holder from spoiling searches that another could serve.
+
+Drops are kept in memory and never handed on. A juror vouches only for the time since it became one of that many voters, so any counted majority meets the one that was told. `juries.pml -DNAMED=1` holds for three and four voters, and fails if newcomers vouch too.
+
+## Measured
+
+In the simulator, four voters of one range among 150 peers were cut off for 25 s. That range is in most searches.
+
+| | searches complete |
+| --- | --- |
+| holders decline without a lease | 9.9% |
+| a jury vouches only for the time since its voters last changed | over 98% with one draw. With another it failed from second 17 on, when a cut-off voter of the panel was replaced |
+| each juror vouches for the time since its own seating (kept) | over 98% |
+
+The second row was a wrong guess: we had taken a change of a panel's voters for rare, but a cut is just what causes one.
+
+## What remains
+
+- A team whose four holders are all cut off. For a tenth that is a calculated 1.2% of searches, and 0.12% with five copies, which cost a quarter more storage and a third more forwarded bytes. The fifth copy was not measured.
+- A holder is cleared only while each jury of its panel keeps a majority from before the cut, and while the asker is not congested.
+- The asker learns that panel's voters first, so such a search takes two more round trips.

@@ -1,0 +1,46 @@
+#include "dht/consensus/clearance.h"
+
+namespace mosaic::dht {
+namespace {
+
+constexpr Duration kAskEvery = 1500ms;
+constexpr Duration kLongestPause = 1min;
+// One question may fail.
+constexpr Duration kClearanceLasts = 6s;
+
+bool may_be_cleared(const Replica& replica) {
+  return replica.is_whole() && !replica.resigned() && replica.lease_end() > 0s;
+}
+
+}  // namespace
+
+void Clearance::renew(const std::map<Key, Replica>& replicas) {
+  Duration earliest = Duration::max();
+  for (const auto& [first, replica] : replicas) {
+    earliest = std::min(earliest, may_be_cleared(replica) ? replica.lease_end() : earliest);
+  }
+  if (earliest >= context_.rpc.shared_clock().now()) {
+    pause_ = {};
+    next_ask_at_ = {};
+  } else if (context_.now() >= next_ask_at_ && asking_.size() == 0) {
+    asking_.spawn(ask(earliest));
+  }
+}
+
+bool Clearance::covers(const Replica& replica) const {
+  return may_be_cleared(replica) && replica.lease_end() >= from_end_ && context_.now() < lasts_until_;
+}
+
+Task<> Clearance::ask(Duration end) {
+  const Time asked_at = context_.now();
+  if (co_await context_.drops.rules_out({context_.self.incarnation, end})) {
+    from_end_ = end;
+    lasts_until_ = asked_at + kClearanceLasts;
+    pause_ = kAskEvery;
+  } else {
+    pause_ = std::clamp(pause_ * 3 / 2, kAskEvery, kLongestPause);
+  }
+  next_ask_at_ = asked_at + pause_;
+}
+
+}  // namespace mosaic::dht
