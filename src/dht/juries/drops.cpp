@@ -58,7 +58,7 @@ Task<> Drops::tell(Drop drop) {
 
 Task<bool> Drops::rules_out(Drop drop) {
   transport::RetryAccount& account = context_.rpc.retries();
-  if (context_.rpc.is_congested() || !account.spend(Poll::Odds::good, kSummonsesOfAHearing)) {
+  if (context_.rpc.is_congested() || !account.spend(Poll::Odds::best, kSummonsesOfAHearing)) {
     co_return false;
   }
   const Panel panel = panel_of(drop.holder);
@@ -66,7 +66,8 @@ Task<bool> Drops::rules_out(Drop drop) {
                                            [panel](const Poll& so_far) { return so_far.have_all_answered(panel); });
   poll->count_only_before(drop.end);
   poll->summon(panel);
-  if (!co_await poll->wait()) {
+  // The first round may only learn who the voters are.
+  for (int round = 0; round < 2 && !co_await poll->wait(); ++round) {
     poll->summon_again(panel, Poll::Odds::good);
   }
   if (!co_await poll->wait()) {
