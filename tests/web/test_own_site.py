@@ -23,6 +23,7 @@ def collection(network, tmp_path_factory):
         shared_id, their_id = (stranger.publish(path, title="Stock photo") for path in (ours, photograph))
         key = stranger.publisher
     museum = Client(network.peers[0].url, network.peers[0].token)
+    museum.set_profile(name="Harbour Museum")
     museum.publish(ours, title="Our village", thumbnail=False)
     return {"photograph": photograph, "shared": shared_id, "theirs": their_id, "stranger": key, "museum": museum}
 
@@ -50,6 +51,7 @@ def test_no_route_shows_a_strangers_text_or_thumbnail(public, collection):
         ("GET", f"/v1/images/{shared}/thumbnail?name=a.jpg", 404),
         ("GET", f"/v1/images/{shared}/thumbnail?publisher={stranger}", 403),
         ("GET", f"/v1/profile?publisher={stranger}", 403),
+        ("GET", f"/v1/profiles?publisher={collection['museum'].publisher},{stranger}", 403),
         ("POST", f"/v1/search?id={theirs}&publisher={stranger}", 403),
     ]:
         response = public.request(method, target)
@@ -59,6 +61,11 @@ def test_no_route_shows_a_strangers_text_or_thumbnail(public, collection):
     for narrowing in ({"text": "stock"}, {"exclude_publisher": collection["museum"].publisher}):
         assert Client(public.url).search(theirs, **narrowing).results == []
     assert collection["museum"].thumbnail(shared)
+
+
+def test_the_command_names_the_museum_there(public, collection):
+    done = public.run("search", collection["theirs"])
+    assert "Harbour Museum" in done.stdout and done.stderr == ""
 
 
 def test_the_rate_is_that_which_was_given(public):

@@ -112,6 +112,7 @@ def test_no_other_route_is_served_even_with_the_token(public, published):
         ("get", "/v1/images/{id}"),
         ("get", "/v1/images/{id}/thumbnail"),
         ("get", "/v1/profile"),
+        ("get", "/v1/profiles"),
     }
     assert public.request("POST", f"/v1/search?id={published[1]}&exhaustive=true").status == 400
     assert public.request("POST", "/v1/search", bytes(33 << 20), "image/jpeg").status == 413

@@ -60,6 +60,9 @@ Reply edit_profile(Call call) {
 
 Reply list_profiles(Call call) {
   const std::set<PublisherId> publishers = read_publishers(call.parameters, kMaxProfilesAtOnce);
+  for (const PublisherId& publisher : publishers) {
+    require_shown(call, publisher);
+  }
   if (call.parameters.failure() || publishers.empty()) {
     co_return call.parameters.failure().value_or(bad_request("give the keys as `publisher`, separated by commas"));
   }

@@ -12,6 +12,8 @@ constexpr size_t kMaxPictureBytes = size_t{32} << 20;
 constexpr size_t kMostSearches = 16;
 
 bool is_search(const HttpRequest& request) { return request.method == "POST"; }
+// It may read as much as a search does.
+bool is_dear(const HttpRequest& request) { return is_search(request) || request.path == "/v1/profiles"; }
 bool is_preflight(const HttpRequest& request) { return request.method == "OPTIONS"; }
 
 }  // namespace
@@ -48,7 +50,7 @@ Outcome<BodyLimit> PublicApi::screen(HttpRequest& request) {
         fmt::format("pages of {:.100} may not use this peer, unless --allow-origin names it", request.origin)};
   }
   Outcome<std::shared_ptr<void>> place =
-      allowances_.admit(request, is_search(request) ? Allowances::Kind::search : Allowances::Kind::read);
+      allowances_.admit(request, is_dear(request) ? Allowances::Kind::search : Allowances::Kind::read);
   if (!place) {
     return place.failure();
   }
