@@ -81,13 +81,17 @@ TEST_F(Filters, FindOurPictureBehindHundredsOfBetterCopies) {
 }
 
 TEST_F(Filters, DoNotTakeStrangersForCopiesThatMayHideAnother) {
-  publish(original, kStranger);
-  for (const Descriptors& query : {original, vision::made_up_descriptors(100, random)}) {
-    const Searched plain = ask(query, {});
-    const Searched filtered = ask(query, {.filter = only_ours()});
-    EXPECT_TRUE(filtered.ids.empty());
-    EXPECT_LE(filtered.reads, plain.reads + 2);
+  const Descriptors texture = vision::made_up_descriptors(24, random);
+  for (size_t i = 0; i < 5 * texture.size(); ++i) {
+    const Descriptors shared = vision::edited({texture[i % texture.size()]}, 15, 0, random);
+    publish(vision::joined(shared, vision::made_up_descriptors(20, random)), kStranger);
   }
+  const Descriptors query = vision::joined(texture, vision::made_up_descriptors(20, random));
+  const Searched plain = ask(query, {});
+  ASSERT_GT(plain.reads, 0);
+  const Searched filtered = ask(query, {.filter = only_ours()});
+  EXPECT_TRUE(filtered.ids.empty());
+  EXPECT_EQ(filtered.reads, plain.reads);
 }
 
 }  // namespace
