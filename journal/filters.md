@@ -31,6 +31,19 @@ Our first plan, to leave out every such body at the holder, would have kept that
 | `--mine`, which leaves nothing out | 14 s | 13 s |
 
 It reported 20 of 20 planted crops, and was then silent. So nothing needs to remember what has changed, which we had expected to build.
+One picture with 300 copies still made every run say "partial", so `--new` says that once. Other causes are repeated, since an outage must not look like silence.
+
+## Behind 300 copies
+
+A stranger lists 300 crops of a photograph, and ours is a worse copy. Ours was found in all 15 searches of each kind, and none was partial. The aim was twice the time of an unfiltered search. These are medians, in ms.
+
+| | unfiltered | `mine` | `mine`, `k=1` | `mine`, related |
+| --- | --- | --- | --- | --- |
+| by the file, while a search read every copy | 226, 240 | 789, 809 | 169, 185 | 1,119, 1,243 |
+| by the file, with roll calls | 38, 49 | 77, 93 | 31, 40 | 97, 109 |
+| by an id, with roll calls | 21, 29 | **69, 81** | 16, 22 | 99, 113 |
+
+The 280 sieved reads hardly show in a profile. The excess is that nine of the ten places stay empty, so the search also looks behind all its other lookups for small crops of ours. We kept that.
 
 ## The manual's page
 
@@ -39,8 +52,16 @@ It reported 20 of 20 planted crops, and was then silent. So nothing needs to rem
 | covers recognised, of 200, among 1,005 pictures | 198 | 195 | 189 | 178 | 137 |
 | unrelated pictures with a result, of 200 | 0 | 0 | 0 | 0 | 0 |
 
-We guessed that 0.2, the manual's line for chance, would do. It misses 98%, so the page sets no score, and says "Perhaps" below that line.
-In Chromium behind the manual's nginx, among 6,005 of ours and 200 listings of the covers by a stranger, it put the right cover first for 197, and showed none of the stranger's. An unfiltered search finds nothing for the other three either.
+We guessed that 0.2, the manual's line for chance, would do. It misses 98%, so the page says "Perhaps" below that line.
+These runs were in Chromium behind the manual's nginx, among 6,005 of ours and 200 listings of the covers by a stranger, none of which was shown.
+
+| the page asks | right cover first, of 200 | "Perhaps" for an unrelated picture, of 199 |
+| --- | --- | --- |
+| with no `min_score` | 197 | 0 |
+| the same, once searches asked at most 128 words and called rolls | 195 | 0 |
+| **`related=true&min_score=0.04`** | 198 | 6 |
+
+That score was chosen on these very pictures: 0.03 gave 199 and 17, and 0.05 gave 197 and 3. Related scores fall as a network grows, so a large one will gain less.
 
 nginx's own 413 has no CORS header, so a page could only say "cannot be reached". The recipe therefore leaves the limit to the peer.
 

@@ -3,6 +3,7 @@
 import csv
 import json
 
+import numpy as np
 import pytest
 from proxy import BUSY, proxying
 from test_syncs import client, peer, scan  # noqa: F401
@@ -72,6 +73,18 @@ def test_new_has_only_what_has_appeared(peer, stranger, scan):
     assert pairs(peer.ask("copies", "--new")) == [("alone.tif", "card.tif", "copy")]
     stranger.run("publish", "theirs/poster.tif")
     assert pairs(peer.ask("copies", "--new")) == HELD_BY_OTHERS[1:]
+
+
+def test_an_alert_says_only_once_that_an_image_has_too_many_copies(peer, client):
+    random = np.random.default_rng(200)
+    original = random.integers(0, 120, (40, 128), np.uint8)
+    client.publish(original, name="famous")
+    with another_publisher(peer) as other:
+        for _ in range(210):
+            Client(other.url, other.token).publish(original + random.integers(0, 3, original.shape, np.uint8))
+    assert "famous" in peer.run("copies", "--others", "--new").stderr
+    assert peer.run("copies", "--others", "--new").stderr == ""
+    assert "famous" in peer.run("copies", "--others").stderr
 
 
 def test_a_partial_answer_is_named_and_makes_no_old_match_new(peer, stranger):

@@ -62,10 +62,11 @@ def test_the_manuals_page_shows_only_the_latest_files_results(manuals_page, publ
         };""")
     page.one("#picture").send_keys(str(published[0]))
     assert page.one("#news").text == "Searching…"
-    page.one("#picture").send_keys(str(paint(tmp_path / "unknown.jpg", village(204))))
-    page.until_it_says("Found 0.")
+    page.one("#picture").send_keys(str(tmp_path / "index.html"))
+    page.until(lambda: page.one("#news").text != "Searching…")
+    refusal = page.one("#news").text
     release_write(page)
-    assert page.one("main").text == "Found 0."
+    assert page.one("main").text == refusal and not refusal.startswith("Found")
     assert page.one("#picture").get_property("value") == ""
 
 
@@ -80,8 +81,9 @@ def test_a_visitor_is_told_that_a_text_is_no_picture(browser, public, tmp_path):
 def test_the_manuals_page_searches_from_another_origin(manuals_page, published, tmp_path):
     page = manuals_page
     page.one("#picture").send_keys(str(published[0]))
-    page.until_it_says("Found 1.")
     page.until_it_says(MARKUP)
+    best, *others = page.texts("#results p")
+    assert best.strip() == MARKUP and page.one("#news").text == f"Found {1 + len(others)}."
     page.until(lambda: page.one("#results img").get_property("naturalWidth"))
     page.one("#picture").send_keys(str(tmp_path / "index.html"))
     page.until(lambda: not page.one("#news").text.startswith(("Found", "Searching")))

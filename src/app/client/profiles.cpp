@@ -37,8 +37,8 @@ void Profiles::read(const PeerOptions& peer) {
   size_t unread = keys.size();
   for (size_t first = 0; first < keys.size() && unread == keys.size() - first; first += kMaxProfilesAtOnce) {
     const auto some = std::span(keys).subspan(first, std::min(kMaxProfilesAtOnce, keys.size() - first));
-    const std::string target = fmt::format("/v1/profiles?publisher={}",
-                                           percent_encode(fmt::format("{}", fmt::join(some, ","))));
+    const std::string target =
+        fmt::format("/v1/profiles?publisher={}", percent_encode(fmt::format("{}", fmt::join(some, ","))));
     try {
       const Json answer = client.call({.target = target}, "profiles");
       for (const auto& [key, profile] : answer["profiles"].items()) {

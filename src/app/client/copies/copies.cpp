@@ -5,6 +5,7 @@
 #include "app/client/copies/memory.h"
 #include "app/client/copies/report.h"
 #include "app/client/output.h"
+#include "search/query/query.h"
 
 namespace mosaic::app::client::copies {
 namespace {
@@ -23,12 +24,15 @@ std::map<std::string, Json> own_images(PeerClient& client) {
   return images;
 }
 
+// The image itself may have had one of the places.
+bool overflows(const Json& answer) { return answer["results"].size() >= search::kMaxResults - 1; }
+
 Json copies_of(PeerClient& client, const Json& listing, const std::string& whose) {
   const ClientRequest request{
       .target = with_parameters("/v1/images/" + listing["id"].get<std::string>() + "/copies", {{"whose", whose}})};
   try {
     Json answer = client.call(request, "results");
-    return answer["partial"] == true ? client.call(request, "results") : answer;
+    return answer["partial"] == true && !overflows(answer) ? client.call(request, "results") : answer;
   } catch (const Rejected& rejected) {
     if (rejected.code != "not_found") {
       throw;
@@ -54,6 +58,9 @@ Report search_all(const PeerOptions& peer, unsigned jobs, const std::string& who
             add_matches(listings[number], answer, report.matches);
             if (answer["partial"] == true) {
               report.partial.push_back(listings[number]);
+              if (overflows(answer)) {
+                report.overflowing.insert(listings[number]["id"].get<std::string>());
+              }
             } else if (answer["results"].empty()) {
               checkpoint.note_cleared(listings[number]["id"]);
             }
@@ -109,6 +116,14 @@ void report_copies(const PeerOptions& peer, const Options& options) {
   const std::vector<Match> found = report.matches;
   const Reported reported(client.publisher());
   std::erase_if(report.matches, [&](const Match& match) { return options.only_new && reported.contains(match); });
+  std::set<std::string> partial;
+  for (const Json& listing : report.partial) {
+    partial.insert(listing["id"].get<std::string>());
+  }
+  std::erase_if(report.partial.get_ref<Json::array_t&>(), [&](const Json& listing) {
+    const std::string image = listing["id"];
+    return options.only_new && report.overflowing.contains(image) && reported.knows_of_overflow(image);
+  });
   for (const Match& match : report.matches) {
     if (!match.is_duplicate()) {
       report.profiles.note(match.copy);
@@ -117,11 +132,7 @@ void report_copies(const PeerOptions& peer, const Options& options) {
   report.profiles.read(peer);
   print(report, peer, options);
 
-  std::set<std::string> partial;
-  for (const Json& listing : report.partial) {
-    partial.insert(listing["id"].get<std::string>());
-  }
-  reported.save(found, [&](const std::string& image, bool is_duplicate) {
+  reported.save(found, report.overflowing, [&](const std::string& image, bool is_duplicate) {
     return !partial.contains(image) && !(is_duplicate ? options.only_others : options.only_mine);
   });
 }

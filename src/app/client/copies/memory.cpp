@@ -25,6 +25,8 @@ std::string line_of(const Match& match) {
                      match.copy["publisher"].get<std::string>());
 }
 
+std::string line_of_overflow(std::string_view image) { return fmt::format("{0} {0} overflows", image); }
+
 }  // namespace
 
 Checkpoint::Checkpoint(std::string_view purpose)
@@ -57,7 +59,9 @@ Reported::Reported(const std::string& publisher)
 
 bool Reported::contains(const Match& match) const { return lines_.contains(line_of(match)); }
 
-void Reported::save(const std::vector<Match>& matches,
+bool Reported::knows_of_overflow(const std::string& image) const { return lines_.contains(line_of_overflow(image)); }
+
+void Reported::save(const std::vector<Match>& matches, const std::set<std::string>& overflowing,
                     const std::function<bool(const std::string&, bool)>& was_looked_for) const {
   std::set<std::string> lines = lines_;
   std::erase_if(lines, [&](std::string_view line) {
@@ -69,6 +73,7 @@ void Reported::save(const std::vector<Match>& matches,
   for (const Match& match : matches) {
     lines.insert(line_of(match));
   }
+  std::ranges::transform(overflowing, std::inserter(lines, lines.end()), line_of_overflow);
   write_secret(path_, fmt::format("{}", fmt::join(lines, "\n")));
 }
 

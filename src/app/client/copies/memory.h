@@ -33,8 +33,10 @@ class Reported {
   explicit Reported(const std::string& publisher);
 
   bool contains(const Match& match) const;
+  // Whether it has been told that the image has more copies than an answer holds.
+  bool knows_of_overflow(const std::string& image) const;
   // Adds these, and forgets earlier ones that this run would have found again, so that a copy that returns is new.
-  void save(const std::vector<Match>& matches,
+  void save(const std::vector<Match>& matches, const std::set<std::string>& overflowing,
             const std::function<bool(const std::string& image, bool is_duplicate)>& was_looked_for) const;
 
  private:

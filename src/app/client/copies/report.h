@@ -12,6 +12,8 @@ struct Report {
   std::vector<Json> groups;
   // Own listings whose images may have further copies.
   Json partial = Json::array();
+  // The ids of those of them whose copies fill an answer. That does not pass, as other causes do.
+  std::set<std::string> overflowing;
   size_t images = 0;
   // Of those who list the copies.
   Profiles profiles;
