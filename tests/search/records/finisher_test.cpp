@@ -1,5 +1,6 @@
 #include <ranges>
 
+#include "dht/context.h"
 #include "search/records/new_record.h"
 #include "search/records/statement.h"
 #include "tests/open_bug.h"
@@ -228,7 +229,8 @@ TEST_F(TidyingWithoutAWord, StuckRemovalsRefusePublishesOnlyOnceTheyLast) {
 }
 
 // The first holder of every image gets a longer path. The images are then removed, and perhaps published again at once.
-void expect_publishes_to_pass(Duration delay, const std::optional<std::string>& new_name) {
+void expect_publishes_to_pass(Duration delay, const std::optional<std::string>& new_name,
+                              bool may_be_suspended = true) {
   SCOPED_TRACE(testing::Message() << delay << " " << new_name.value_or(""));
   RecordNetwork network;
   simulated::World& world = network.world;
@@ -244,7 +246,15 @@ void expect_publishes_to_pass(Duration delay, const std::optional<std::string>& 
     image = next_image();
     ASSERT_TRUE(network.publish(kOurs, image, {.name = "a"}));
   }
+  // They are picked now, since a holder that is suspended is first holder of nothing.
+  std::vector<vision::Features> later(120);
+  std::ranges::generate(later, next_image);
   world.run_for(RecordNetwork::kTidyTime);
+  for (const vision::Features& image : std::span(later).first(may_be_suspended ? 0 : later.size())) {
+    for (const size_t holder : network.holders_of(id_of(image))) {
+      network.node(holder).rpc().serve(dht::method::kPropose, [](const transport::Request& /*request*/) {});
+    }
+  }
   world.fabric().set_links([delay, end = world.host(far).address()](Address from, Address to) {
     return from == end || to == end ? simulated::Link{.delay = delay} : simulated::Link{};
   });
@@ -259,15 +269,18 @@ void expect_publishes_to_pass(Duration delay, const std::optional<std::string>& 
     }
     ASSERT_EQ(std::ranges::count_if(world.run(when_all(world.clock(), std::move(publishes))), std::logical_not()), 0);
   }
-  for (const Time end = world.now() + 60s; world.now() < end; world.run_for(500ms)) {
-    const Outcome<ImageId> outcome = network.publish(kOurs, next_image());
+  auto image = later.begin();
+  for (const Time end = world.now() + 60s; world.now() < end && image != later.end(); world.run_for(500ms)) {
+    const Outcome<ImageId> outcome = network.publish(kOurs, *image++);
     ASSERT_TRUE(outcome) << outcome.failure().message;
   }
+  EXPECT_TRUE(may_be_suspended || network.holders_of(id_of(later.front())).front() == far);
 }
 
 TEST(TidyingOverALongerPath, OfRemovalsRefusesNoPublish) {
   expect_publishes_to_pass(100ms, std::nullopt);
   expect_publishes_to_pass(200ms, std::nullopt);
+  expect_publishes_to_pass(200ms, std::nullopt, false);
 }
 
 TEST(TidyingOverALongerPath, OfImagesThatReturnAtOnceRefusesNoPublish) {

@@ -1,4 +1,5 @@
 // Orders of events that would break a promise about listings and removal, were it not for one rule each.
+#include "dht/context.h"
 #include "search/records/catalogue_entry.h"
 #include "search/records/guard.h"
 #include "search/records/new_record.h"
@@ -315,6 +316,10 @@ TEST_F(RemovalRaces, NoPostingIsDeletedBeforeEveryHolderHasSyncedTheFence) {
   ASSERT_TRUE(network.publish(kOurs, image));
   ASSERT_TRUE(network.remove(kOurs, id));
   const uint64_t postings = network.postings_stored();
+  // Or the late holder would be suspended at once, and then be none.
+  for (const size_t holder : holders) {
+    network.node(holder).rpc().serve(dht::method::kPropose, [](const transport::Request& /*request*/) {});
+  }
   world.host(holders[3]).disk().set_latency(2 * kBriefly, 2 * kBriefly);
   ASSERT_TRUE(world.run_until([&] { return network.stored_at(holders[0], id).fence != dht::Version::none; }));
   world.run_for(kBriefly);

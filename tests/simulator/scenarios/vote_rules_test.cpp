@@ -176,8 +176,9 @@ TEST_F(VoteRules, HolderGivesUpItsLeaseBeforeItAsksToBeDroppedAtOnce) {
 TEST_F(VoteRules, HolderResignsAsItAcceptsItsDropButOnlyInItsOwnEpoch) {
   script_voters();
   Config current = config(2, 1);
-  // No edit suspends the last holder in a region.
+  // No edit suspends the last holder in a region or an area.
   current.members.front().peer.region = node->dht().self().region;
+  current.members.front().peer.area = node->dht().self().area;
   announce(current);
   const auto answers_reads = [&] { return node->dht().status().ranges.at(0).answers_reads; };
   const auto accepts_suspension_in = [&](Epoch epoch) {
