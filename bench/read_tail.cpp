@@ -174,6 +174,8 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape): a bench
         {.name = "1% dead", .some_dead = true},
         {.name = "3 regions", .regions = 3},
         {.name = "3 regions, 1% dead", .regions = 3, .some_dead = true},
+        {.name = "3 regions, 1% slowed", .regions = 3, .some_slow = true},
+        {.name = "2 regions, 1% slowed", .regions = 2, .some_slow = true},
         {.name = "3 regions, no labels", .regions = 3, .labelled = false},
         {.name = "5 regions", .regions = 5},
         {.name = "5 regions, 0.1% loss", .regions = 5, .loss = 0.001},

@@ -13,7 +13,7 @@ A prototype let each peer take the lowest label within 70 ms, before it had a se
 Configurations do not follow changes of area: a planner looks its members up. So a change costs one fact, and no epoch.
 
 **One bound.** A copy of every range is a quarter of all copies, which is twice the share of an eighth of the peers. So an area counts from there on, and labels are worth the sum of `min(1, 8 × share)` copies.
-A group becomes large only at a seventh, or one peer's coming and going would move every range.
+Ranges seek a group out only from a seventh on, and keep their copy there down to an eighth, or one peer's coming and going would move them all.
 
 **Near is easy to prove, and far is not.** One prompt answer settles it. A starved machine's round trips are long but uneven, so far takes four that agree.
 
@@ -39,8 +39,38 @@ Ruled out by argument: fixed landmarks, which 60,000 peers would bury, and learn
 - **Round trips that agree within an eighth are steady.** With up to 300 ms of jitter at a third of the hosts, an eighth of 400 ms was wide enough for a founder to find a second group. The peers that were then not prompt in four tries each began an area.
   Now they must agree within 15 ms, and a peer that finds no prompt landmark takes the quickest, unless that one is steadily far.
 - **Any area will do for a team's fourth holder.** The last teams of a founding then lacked one, and 39 epochs followed among 120 peers. It now comes from the area with the most peers left, and none follows.
+- **Each peer may remember which areas were large.** In seed 7038 of `mosaic-simulate --uneven`, two of 14 peers formed an area, and two more peers joined. The newcomers never found it large, while the others still did.
+  One moved ranges away for balance and the next brought them back, at five epochs a second for ever. The slack now lies between seeking and keeping, and rests on no memory.
 - **Peers without a label are a region.** Four volunteers with labels would then have most votes of every range.
 
 ## Figures
 
-Among 120 real peers without labels, `bench/regions.py --unlabelled` had a p50 of 152.5 ms and a p99 of 155.9, in one run on four cores.
+These had 120 real peers on four cores of a busy computer, with every answer checked. The earlier figures were taken on another day, and the juries have their part in the gain.
+
+| | 0.6.0 | now |
+| --- | --- | --- |
+| `bench/regions.py --unlabelled`: p50, p99, ms | 481, 610 | 152.5, 155.9 |
+| five continents without labels: p50, ms | 550 to 660 | 126 and 127, with a p99 of 470 and 597 |
+| the same, with a town for each label | 550 to 660 | 126, with a p99 of 536 |
+| one newcomer with a label, after 20 s | 30 times the mean | a spare |
+
+The last three rows had a network namespace with a delaying wire. A peer of the smallest large continent stored 1.67 times the mean. The p99 of publishes there was 5.2 s in the first run, and 4.7 in the second.
+
+## Why a large network's last lookup goes far
+
+Among 6,000 labelled peers the median search waited for a lookup in another region, though among 120 none did. We suspected teams without a holder in some region.
+**That was wrong:** the deal of 0.6.0 left no such team among 120, 1,440, 6,000 or 60,160 peers.
+
+Four copies in three areas leave two areas with one holder each. If that one is slow or dead, its lookups go far. A search among 120 peers meets about 20 such holders, and one among 1,500 about 70, of many more.
+`read_tail PEERS 1000 regions` shows it, in the simulator and without hearings:
+
+| p50 and p99 of 128 lookups, ms | 120 peers | 1,500 peers |
+| --- | --- | --- |
+| three areas, calm | 1.4, 1.5 | 1.4, 1.5 |
+| one peer in a hundred is slow | 1.4, 201 | **153**, 157 |
+| one in a hundred is dead | 1.4, 153 | **153**, 153 |
+| two areas, so two holders in each, and one in a hundred slow | 1.4, 3.8 | 1.5, 6.5 |
+
+In the run of 6,000 the hosts starved an eighth of the machines, which would do. We did not trace that run itself.
+Placement replaces an area's only holder from that area, which `Areas.TeamsReplaceTheirOnlyHolderInAnAreaFromThatArea` holds it to. It does nothing while that holder is only slow or suspended.
+Six copies would end the wait, for half as much again in storage and writes. Moving the fourth copy to the area of a lastingly slow holder would be cheaper. Neither is built.

@@ -84,12 +84,15 @@ Landscape::Landscape(const std::vector<PeerInfo>& peers) {
 void Landscape::update(size_t machines, const Headcount& regions, const Headcount& areas, bool may_grow) {
   machines_ = machines;
   regions_ = regions.groups().size();
-  regions_to_hold_ = std::clamp(regions_to_hold_, may_grow ? copies_borne(regions, kPartsToBecomeLarge) : 0,
-                                copies_borne(regions, kPartsToStayLarge));
+  regions_to_hold_ = std::min(copies_borne(regions, kPartsToBecomeLarge), may_grow ? kHolders : regions_to_hold_);
+  regions_to_keep_ = copies_borne(regions, kPartsToStayLarge);
+  areas_to_keep_.clear();
   std::vector<LargeArea> large;
   for (const auto& [area, peers] : areas.groups()) {
-    if (const bool was_large = is_large_area(area);
-        (may_grow || was_large) && is_large(peers, areas.total(), was_large)) {
+    if (is_large(peers, areas.total(), true)) {
+      areas_to_keep_.push_back(area);
+    }
+    if ((may_grow || is_large_area(area)) && is_large(peers, areas.total(), false)) {
       large.push_back({area, static_cast<double>(peers) / static_cast<double>(areas.total())});
     }
   }
@@ -123,6 +126,15 @@ Spread Landscape::spread_of(const std::vector<PeerInfo>& holders) const {
           part_time == 0 ? kSteadyHolders : std::min(holders.size() - part_time, kSteadyHolders),
           std::min(count_groups(Hazard::region, holders, any), regions_to_hold_),
           std::min(count_groups(Hazard::area, holders, is_in_large_area), kHolders)};
+}
+
+bool Landscape::is_narrower(const std::vector<PeerInfo>& after, const std::vector<PeerInfo>& before) const {
+  const auto is_kept = [this](const PeerInfo& peer) { return std::ranges::count(areas_to_keep_, peer.area) > 0; };
+  const auto kept_by = [&](const std::vector<PeerInfo>& holders) {
+    return Spread{.regions = std::min(count_groups(Hazard::region, holders, any), regions_to_keep_),
+                  .areas = std::min(count_groups(Hazard::area, holders, is_kept), kHolders)};
+  };
+  return spread_of(after).falls_short_of(spread_of(before)) || kept_by(after).falls_short_of(kept_by(before));
 }
 
 Spread Landscape::widest() const {

@@ -22,7 +22,7 @@ inline constexpr size_t kSteadyHolders = 2;
 uint32_t no_region();
 
 // Whether a group of that size could have a copy of every range, for at most twice its share. One that `was_large` is
-// given some slack, so that ranges do not move back and forth with a few peers.
+// given some slack, so that nothing changes back and forth with a few peers.
 bool is_large(size_t group, size_t peers, bool was_large);
 
 // What stops many peers at once. The earlier ones are the more likely.
@@ -74,6 +74,9 @@ class Landscape {
   }
 
   Spread spread_of(const std::vector<PeerInfo>& holders) const;
+  // Whether a move would cost the range some of its spread, or its copy in a group that is nearly large. That slack
+  // rests on no memory, since peers that remembered differently would undo each other's moves for ever.
+  bool is_narrower(const std::vector<PeerInfo>& after, const std::vector<PeerInfo>& before) const;
   // What a range tries to reach.
   Spread widest() const;
   // How many times that many holders in the area make up its share of `holders`, rounded down.
@@ -95,6 +98,9 @@ class Landscape {
   // In so many can every range have a holder, with none at over twice its share.
   size_t regions_to_hold_ = 0;
   std::vector<LargeArea> large_areas_;
+  // The same two, with the groups that are nearly large.
+  size_t regions_to_keep_ = 0;
+  std::vector<uint32_t> areas_to_keep_;
 };
 
 }  // namespace mosaic::dht

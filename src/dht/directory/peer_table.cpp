@@ -206,7 +206,7 @@ void PeerTable::count_in(const PeerRow& row) {
   alive_by_machine_.add(peer.machine, peer.id);
   regions_.add(peer.region);
   areas_.add(peer.area);
-  is_landscape_current_ = false;
+  landscape_for_outage_.reset();
   const Mates::value_type rank{peer.address, peer.id};
   Machine& machine = machines_[peer.machine];
   if (!row.is_part_time() && machine.steady++ == 0) {
@@ -227,7 +227,7 @@ void PeerTable::count_out(const PeerRow& row) {
   alive_by_machine_.remove(peer.machine, peer.id);
   regions_.remove(peer.region);
   areas_.remove(peer.area);
-  is_landscape_current_ = false;
+  landscape_for_outage_.reset();
   const Mates::value_type rank{peer.address, peer.id};
   Machine& machine = machines_.at(peer.machine);
   if (!row.is_part_time() && --machine.steady == 0) {
@@ -242,10 +242,8 @@ void PeerTable::count_out(const PeerRow& row) {
 }
 
 const Landscape& PeerTable::landscape() const {
-  if (!is_landscape_current_) {
-    const bool may_grow = !has_mass_outage();
-    landscape_.update(machine_count(), regions_, areas_, may_grow);
-    is_landscape_current_ = may_grow;
+  if (const bool is_outage = has_mass_outage(); std::exchange(landscape_for_outage_, is_outage) != is_outage) {
+    landscape_.update(machine_count(), regions_, areas_, !is_outage);
   }
   return landscape_;
 }
@@ -255,11 +253,6 @@ PeerInfo PeerTable::located(PeerInfo peer) const {
     peer.area = row->info.area;
   }
   return peer;
-}
-
-Spread PeerTable::spread_of(std::vector<PeerInfo> holders) const {
-  std::ranges::transform(holders, holders.begin(), std::bind_front(&PeerTable::located, this));
-  return landscape().spread_of(holders);
 }
 
 const PeerRow* PeerTable::first_on(uint32_t machine) {

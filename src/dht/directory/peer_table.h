@@ -130,8 +130,6 @@ class PeerTable : public Topic {
 
   // With the area that it has last announced.
   PeerInfo located(PeerInfo peer) const;
-  // By those areas.
-  Spread spread_of(std::vector<PeerInfo> holders) const;
 
   // Zero if it is not gone.
   Duration gone_for(const PeerRow& row) const { return row.gone() ? 1s * (age_seconds() + 1 - row.gone_at) : 0s; }
@@ -212,7 +210,8 @@ class PeerTable : public Topic {
   Headcount regions_;
   Headcount areas_;
   mutable Landscape landscape_;
-  mutable bool is_landscape_current_ = false;
+  // Whether it was worked out in a mass outage. Nothing if the peers have changed since.
+  mutable std::optional<bool> landscape_for_outage_;
   Mates mates_;
   std::set<PeerId> owing_records_;
   OtherRun other_run_;

@@ -255,16 +255,16 @@ double Balancer::worth(const Replica& replica, const std::vector<PeerInfo>& team
   const auto is_there_twice = [&](const PeerInfo& peer) {
     return std::ranges::count(team, peer.id, &PeerInfo::id) > 1;
   };
-  const auto spread_of = [&](std::vector<PeerInfo> peers) {
+  const auto located = [&](std::vector<PeerInfo> peers) {
     for (PeerInfo& peer : peers) {
       peer.area = offers.contains(peer.id) ? offers.at(peer.id).peer().area() : peer.area;
     }
-    return context_.directory.peers().landscape().spread_of(peers);
+    return peers;
   };
   if (replica.config().extra_holders > 0 || team.size() != holders.size() || team.size() > kHolders ||
       std::ranges::any_of(team, is_there_twice) ||
       !std::ranges::all_of(holders, [&](const PeerInfo& holder) { return offers.contains(holder.id); }) ||
-      spread_of(team).falls_short_of(spread_of(holders))) {
+      context_.directory.peers().landscape().is_narrower(located(team), located(holders))) {
     return 0;
   }
   const Share range = loads_.share(replica);

@@ -11,11 +11,15 @@ namespace {
 // Leaves the team as it is if every exchange would cost it a machine, a region or a peer that stays up.
 void relieve_a_stand_in(std::vector<PeerInfo>& team, const PeerInfo& returned, const Config& config,
                         const PeerTable& peers) {
-  const Spread before = peers.spread_of(team);
+  const auto located = [&](std::vector<PeerInfo> holders) {
+    std::ranges::transform(holders, holders.begin(), std::bind_front(&PeerTable::located, &peers));
+    return holders;
+  };
+  const std::vector<PeerInfo> before = located(team);
   for (PeerInfo& holder : team) {
     if (!includes(config.former_holders, holder.id)) {
       const PeerInfo stand_in = std::exchange(holder, returned);
-      if (!peers.spread_of(team).falls_short_of(before)) {
+      if (!peers.landscape().is_narrower(located(team), before)) {
         return;
       }
       holder = stand_in;

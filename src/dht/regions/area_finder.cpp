@@ -49,6 +49,10 @@ AreaFinder::AreaFinder(Context& context)
 
 Task<wire::Empty> AreaFinder::join_nearest(std::vector<PeerInfo> landmarks) {
   const std::optional<PeerInfo> nearest = co_await nearest_of(context_, std::move(landmarks));
+  // A founder may not have heard yet that its network exists.
+  if (context_.directory.has_routes()) {
+    co_return wire::Empty();
+  }
   had_common_label_ = false;
   may_return_at_ = context_.now() + kDirectoryFillsWithin;
   move_to(nearest ? nearest->area : area_named_after(context_.self.id));

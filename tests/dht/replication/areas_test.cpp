@@ -93,6 +93,55 @@ TEST_P(AnySeed, StarvedMachinesOfOneSiteStayInOneArea) {
   }
 }
 
+TEST(Areas, TeamsReplaceTheirOnlyHolderInAnAreaFromThatArea) {
+  Geography geography;
+  TestNetwork& network = geography.network;
+  geography.add(repeated("abc", 40));
+  network.settle();
+  network.put_many(100);
+  // The spares are all in the wrong place, and the idlest peers by far.
+  geography.add("aaaa");
+  for (const size_t dead : {1, 2, 4, 5}) {
+    network.peers[dead].kill();
+  }
+  network.settle(2min);
+  EXPECT_EQ(geography.ranges_without_a_copy_at("abc"), 0);
+  network.world.run_for(2min);
+  EXPECT_EQ(geography.ranges_without_a_copy_at("abc"), 0);
+  network.expect_nothing_lost();
+}
+
+TEST(Areas, TwoNewPlacesThatJoinAtOnceBecomeTwoAreas) {
+  Geography geography;
+  geography.add(repeated("a", 20));
+  geography.network.settle();
+  geography.add(repeated("bc", 20));
+  geography.network.world.run_for(90s);
+  EXPECT_EQ(geography.areas(), (Areas{"a", "b", "c"}));
+  EXPECT_EQ(geography.ranges_without_a_copy_at("abc"), 0);
+}
+
+TEST(Areas, PeersAgreeOnOneThatIsNearlyLargeWhateverTheyHaveSeen) {
+  std::vector<PeerInfo> peers;
+  for (uint32_t number = 0; number < 16; ++number) {
+    peers.push_back({.id = PeerId{number}, .machine = number, .region = no_region(), .area = number < 2 ? 1U : 2U});
+  }
+  Headcount regions;
+  Headcount areas;
+  Landscape of_a_veteran;
+  for (const PeerInfo& peer : peers) {
+    regions.add(peer.region);
+    areas.add(peer.area);
+    of_a_veteran.update(areas.total(), regions, areas, true);
+  }
+  const std::vector<PeerInfo> with(peers.begin() + 1, peers.begin() + 5);
+  const std::vector<PeerInfo> without(peers.begin() + 2, peers.begin() + 6);
+  for (const Landscape& landscape : {of_a_veteran, Landscape(peers)}) {
+    EXPECT_FALSE(landscape.spread_of(without).falls_short_of(landscape.widest()));
+    EXPECT_TRUE(landscape.is_narrower(without, with));
+  }
+}
+
 TEST(Areas, AnAskerWaitsForOneFarRoundTripAtMost) {
   Geography geography;
   TestNetwork& network = geography.network;

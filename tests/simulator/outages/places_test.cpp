@@ -91,8 +91,11 @@ TEST(FourVotersOfARange, AreCutOffAndItsOtherHoldersKeepSearchesComplete) {
   EXPECT_GE(network.service(kSearch, cut_at, healed_at).share_served(), 0.98);
 }
 
-TEST(ARegion, IsLostForGoodAndSearchesStayCompleteThroughTheRepairs) {
-  ThreeRegions network(150, 30, 1);
+class ARegion : public ::testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(LearnedOrLabelled, ARegion, ::testing::Bool());
+
+TEST_P(ARegion, IsLostForGoodAndSearchesStayCompleteThroughTheRepairs) {
+  ThreeRegions network(150, 30, 1, GetParam());
   cut_off(network, [](size_t machine) { return machine % 3 == 0; });
   const Time from = network.world.now() + 10s;
   network.world.run_for(100s);

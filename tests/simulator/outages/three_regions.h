@@ -21,11 +21,11 @@ class ThreeRegions {
     Duration percentile(size_t percent) const { return times.at(times.size() * percent / 100); }
   };
 
-  ThreeRegions(size_t peers, size_t machines, uint64_t seed)
+  ThreeRegions(size_t peers, size_t machines, uint64_t seed, bool has_labels = true)
       : world(seed),
         cluster(world, {.peers = peers,
                         .machines = machines,
-                        .regions = 3,
+                        .regions = has_labels ? 3U : 1U,
                         .store = {.min_free_bytes = 0},
                         .index = {.frozen = true}}),
         traffic(world, cluster) {
