@@ -39,6 +39,9 @@ class Store {
   virtual void scan(Key key, std::string_view name, Key last, const Visitor& visit) = 0;
   // The same for the entries that only delete others, and which it may not yet forget.
   virtual void scan_deletions(const Stretch& stretch, const Visitor& visit) = 0;
+  // The same for a guess at the entries that came last, and make up this share of the stretch's bytes. It may leave out
+  // any of those, and give a few times as many others. It reads no more than it gives.
+  virtual void scan_latest(const Stretch& stretch, float share, const Visitor& visit) = 0;
   // Of the stretch, or of its start: about `most_bytes`, or less if that would keep the peer's thread for long. It
   // always gets further. It need not read the entries, so it may count some that will turn out to be damaged.
   virtual Digest digest(const Stretch& stretch, uint64_t most_bytes) = 0;

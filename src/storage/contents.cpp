@@ -114,37 +114,36 @@ void Contents::scan(dht::Key key, std::string_view name, dht::Key last, const dh
   for (auto listed = lists_.lower_bound(key); listed != lists_.end() && listed->first <= last; ++listed) {
     const dht::Key word = listed->first;
     if (!values.visit_before({word, {&kPostingKind, 1}}, visit) ||
-        !scan_postings(listed->second, {.from = bound_at(key, name, word)}, false, visit)) {
+        !scan_postings(listed->second, {.from = bound_at(key, name, word)}, {}, visit)) {
       return;
     }
   }
   values.visit_before({last, dht::Position::after(last).name}, visit);
 }
 
-void Contents::scan_deletions(const dht::Stretch& stretch, const dht::Store::Visitor& visit) {
+void Contents::scan_lists(const dht::Stretch& stretch, RowChoice choice, const dht::Store::Visitor& visit) {
   auto listed = lists_.lower_bound(stretch.from.key);
   while (listed != lists_.end() && listed->first <= stretch.until.key &&
-         scan_postings(listed->second, ids_in(stretch, listed->first), true, visit)) {
+         scan_postings(listed->second, ids_in(stretch, listed->first), choice, visit)) {
     ++listed;
   }
 }
 
-bool Contents::scan_postings(PostingList& list, IdSpan span, bool only_deletions, const dht::Store::Visitor& visit) {
+bool Contents::scan_postings(PostingList& list, IdSpan span, RowChoice choice, const dht::Store::Visitor& visit) {
   const Expiry expired = expiry();
   bool stopped = false;
   const auto visit_row = [&](const Row& row, RowKind kind) {
     span.from = bound_of(row.id()) + 1;
     if (span.from <= span.until &&
-        !(only_deletions && expired.has_passed_for(static_cast<const TombstoneRow&>(row).stored_at))) {
+        !(kind == RowKind::tombstone && choice.is_partial() && expired.has_passed_for(static_cast<const TombstoneRow&>(row).stored_at))) {
       const bool live = kind == RowKind::posting;
       const std::string_view value = live ? bytes_of(static_cast<const PostingRow&>(row).value) : std::string_view();
       stopped = !visit({list.word(), PostingName(row.id()).view(), row.version, value});
     }
     return !stopped && span.from < span.until;
   };
-  const std::span<const RowKind> kinds = std::span(kRowKinds).subspan(only_deletions ? 1 : 0);
   // After damage, the scan goes on in the remaining runs.
-  while (!stopped && span.from < span.until && !list.scan(span.from, kinds, visit_row)) {
+  while (!stopped && span.from < span.until && !list.scan(span.from, choice, visit_row)) {
     settle_damage(list);
   }
   settle_damage(list);

@@ -41,7 +41,7 @@ class Contents {
   void clear_notes() { notes_.clear(); }
 
   void scan(dht::Key key, std::string_view name, dht::Key last, const dht::Store::Visitor& visit);
-  void scan_deletions(const dht::Stretch& stretch, const dht::Store::Visitor& visit);
+  void scan_lists(const dht::Stretch& stretch, RowChoice choice, const dht::Store::Visitor& visit);
   // Null if the word has none.
   PostingList* list(dht::Key word);
   // Call it after reading a list. Salvages and reports the runs found damaged, and says whether there were any.
@@ -80,7 +80,7 @@ class Contents {
   bool install(const MergePlan& plan, const std::shared_ptr<const StoredFile>& file, uint64_t end);
   bool has_ended(dht::Key word) const { return values_.version_of(word, kEndingName) == dht::Version::final; }
 
-  bool scan_postings(PostingList& list, IdSpan span, bool only_deletions, const dht::Store::Visitor& visit);
+  bool scan_postings(PostingList& list, IdSpan span, RowChoice choice, const dht::Store::Visitor& visit);
 
   Clock& clock_;
   Time opened_at_ = clock_.now();

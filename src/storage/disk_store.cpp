@@ -229,7 +229,12 @@ void DiskStore::scan(dht::Key key, std::string_view name, dht::Key last, const V
 }
 
 void DiskStore::scan_deletions(const dht::Stretch& stretch, const Visitor& visit) {
-  parts_->contents.scan_deletions(stretch, visit);
+  parts_->contents.scan_lists(stretch, {.only_deletions = true}, visit);
+}
+
+// Values need no such guess, since their names are in memory.
+void DiskStore::scan_latest(const dht::Stretch& stretch, float share, const Visitor& visit) {
+  parts_->contents.scan_lists(stretch, {.latest_share = share}, visit);
 }
 
 dht::Digest DiskStore::digest(const dht::Stretch& stretch, uint64_t most_bytes) {

@@ -65,6 +65,7 @@ class DiskStore final : public dht::Store {
   Future<bool> sync() override;
   void scan(dht::Key key, std::string_view name, dht::Key last, const Visitor& visit) override;
   void scan_deletions(const dht::Stretch& stretch, const Visitor& visit) override;
+  void scan_latest(const dht::Stretch& stretch, float share, const Visitor& visit) override;
   dht::Digest digest(const dht::Stretch& stretch, uint64_t most_bytes) override;
   void drop(dht::Range range) override;
   uint64_t bytes_in(dht::Range range) const override;

@@ -84,6 +84,31 @@ void settle_by_reading(Run& run, Run& other) {
   }
 }
 
+uint64_t entry_bytes_of(const Run& run) {
+  uint64_t bytes = 0;
+  for (const RowKind kind : kRowKinds) {
+    bytes += run.current_count(kind) * kEntryBytes[kind];
+  }
+  return bytes;
+}
+
+// Runs merge with those of about their size, so the latest rows are in the shortest.
+void keep_latest(std::vector<RowCursor::Source>& sources, float wanted_bytes) {
+  // The share is that of a whole stretch, and a list may have had more.
+  constexpr float kMargin = 1.5;
+  constexpr float kMostExcess = 6;
+  const auto bytes_of_run = [](const RowCursor::Source& source) { return entry_bytes_of(*source.run); };
+  std::ranges::sort(sources, {}, bytes_of_run);
+  auto end = sources.begin();
+  for (float kept = 0; end != sources.end() && kept < kMargin * wanted_bytes; ++end) {
+    kept += static_cast<float>(bytes_of_run(*end));
+    if (kept > kMostExcess * wanted_bytes) {
+      break;
+    }
+  }
+  sources.erase(end, sources.end());
+}
+
 }  // namespace
 
 bool PostingList::merge(const Posting& posting, uint32_t now) {
@@ -124,7 +149,7 @@ std::optional<Posting> PostingList::find(PostingId id) const {
   return posting_of(found.row(), found.place.kind());
 }
 
-bool PostingList::scan(IdBound from, std::span<const RowKind> kinds,
+bool PostingList::scan(IdBound from, RowChoice choice,
                        const std::function<bool(const Row&, RowKind)>& visit) {
   // The visitor may read the store, and so discard damaged runs: these copies keep them alive.
   const std::vector<std::shared_ptr<Segment>> segments = segments_;
@@ -141,7 +166,10 @@ bool PostingList::scan(IdBound from, std::span<const RowKind> kinds,
   for (const OrderedTail& entry : tails) {
     sources.push_back({entry.tail.get(), &entry.tail->superseded(), entry.order.get()});
   }
-  RowCursor cursor(std::move(sources), kinds, from);
+  if (choice.latest_share) {
+    keep_latest(sources, *choice.latest_share * static_cast<float>(entry_bytes()));
+  }
+  RowCursor cursor(std::move(sources), std::span(kRowKinds).subspan(choice.only_deletions ? 1 : 0), from);
   while (!cursor.done() && !cursor.met_damage() && visit(cursor.row(), cursor.place().kind())) {
     cursor.advance();
   }
@@ -357,9 +385,7 @@ uint64_t PostingList::current_bytes() const {
 uint64_t PostingList::entry_bytes() const {
   uint64_t bytes = 0;
   for (const Run* run : runs_) {
-    for (const RowKind kind : kRowKinds) {
-      bytes += run->current_count(kind) * kEntryBytes[kind];
-    }
+    bytes += entry_bytes_of(*run);
   }
   return bytes;
 }

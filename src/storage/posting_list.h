@@ -15,6 +15,15 @@
 
 namespace mosaic::storage {
 
+// Which rows a scan visits: all, unless one of these is set.
+struct RowChoice {
+  bool only_deletions = false;
+  // See dht::Store::scan_latest.
+  std::optional<float> latest_share = std::nullopt;
+
+  bool is_partial() const { return only_deletions || latest_share; }
+};
+
 // Any read may mark a run as damaged, and then gives too little. The owner checks `has_damage` afterwards.
 // Spare cores may be searching it, so whatever changes its runs or its tree needs `Contents::recall`.
 class PostingList {
@@ -31,7 +40,7 @@ class PostingList {
   void fill_cells();
   std::optional<Posting> find(PostingId id) const;
   // Visits rows in order from `from`, until the visitor returns false or damage turns up. True if it reached the end.
-  bool scan(IdBound from, std::span<const RowKind> kinds, const std::function<bool(const Row&, RowKind)>& visit);
+  bool scan(IdBound from, RowChoice choice, const std::function<bool(const Row&, RowKind)>& visit);
   dht::Digest digest(IdSpan span, Expiry expiry);
   std::vector<vision::Code> sample_codes(size_t count, Random& random) const;
   std::vector<PostingId> newest_tombstones(size_t count) const;

@@ -118,6 +118,25 @@ TEST(StoreDigests, AnExpiredTombstoneThatStillLiesThereIsNotOffered) {
   });
 }
 
+TEST(StoreDigests, TheLatestRowsAreGivenWithFewOthers) {
+  for (const size_t images : {10, 30, 90}) {
+    StoreRig rig;
+    rig.save_images(kWord, 6000, kPostingsEach);
+    rig.settle();
+    const Model before = rig.model;
+    rig.save_images(kWord, images, kPostingsEach);
+    rig.settle();
+    size_t latest = 0;
+    size_t others = 0;
+    rig.store->scan_latest(kEverything, static_cast<float>(images) / 6000, [&](const dht::Entry& entry) {
+      ++(before.contains({entry.key, std::string(entry.name)}) ? others : latest);
+      return true;
+    });
+    EXPECT_EQ(latest, images * kPostingsEach);
+    EXPECT_LE(others, 5 * latest);
+  }
+}
+
 class FormatOne : public ::testing::TestWithParam<int> {
  protected:
   static constexpr uint64_t kCapacity = 9'000'000;

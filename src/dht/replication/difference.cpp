@@ -176,11 +176,30 @@ class Difference::Pull {
       owner->wake_pulls();
     };
     const std::unique_ptr<PageWindow, decltype(end)> window(&window_of(*source), end);
-    if (co_await fetch_page(source, &*piece, bytes, window.get())) {
-      pieces_.erase(piece);
-    } else {
+    const bool is_latest = piece->need == Piece::Need::latest;
+    const bool is_done = co_await (is_latest ? fetch_latest(source, &*piece, bytes, window.get())
+                                             : fetch_page(source, &*piece, bytes, window.get()));
+    if (!is_done) {
       to_fetch_.push_front(piece);
+    } else if (is_latest) {
+      piece->need = Piece::Need::outline;
+      to_outline_.push_front(piece);
+    } else {
+      pieces_.erase(piece);
     }
+  }
+
+  // True after the last page. The piece stays whole, since these entries prove nothing.
+  Task<bool> fetch_latest(Source* source, Piece* piece, size_t bytes, PageWindow* window) {
+    Piece::Latest& latest = piece->latest.value();
+    wire::DifferenceRequest request = request_for({latest.from, piece->stretch.until}, config_.range);
+    request.set_latest_share(latest.share);
+    request.set_page_bytes(bytes);
+    const std::optional<wire::DifferenceReply> reply = co_await ask(source, std::move(request), window);
+    if (reply && reply->has_resume()) {
+      latest.from = from_wire(reply->resume());
+    }
+    co_return reply && !reply->has_resume();
   }
 
   // True if nothing is left of the piece.

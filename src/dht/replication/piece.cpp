@@ -12,6 +12,10 @@ constexpr uint64_t kFinestBytes = uint64_t{16} * 1024;
 constexpr uint64_t kRefinement = 8;
 // Where one part in this many is missing, few pages are whole, and narrowing down would only cost round trips.
 constexpr uint64_t kMissingShareForPages = 32;
+// Narrowing down reads little of a shorter stretch.
+constexpr uint64_t kLeastBytesForLatest = uint64_t{1} << 20;
+
+uint64_t lack_of(Digest::Part own, Digest::Part source) { return source.bytes - std::min(own.bytes, source.bytes); }
 
 }  // namespace
 
@@ -33,6 +37,12 @@ std::optional<Piece> Piece::part(Stretch outlined, const Digest& source, const D
   part.stretch_bytes = lacks_much ? 0 : stretch_bytes / kRefinement;
   while (part.stretch_bytes > kFinestBytes && part.stretch_bytes >= part.bytes) {
     part.stretch_bytes /= kRefinement;
+  }
+  part.latest = latest;
+  const uint64_t lack = lack_of(own.lasting, source.lasting) + lack_of(own.deletions, source.deletions);
+  if (!latest && !lacks_much && !only_deletions && lack > 0 && part.bytes >= kLeastBytesForLatest) {
+    part.need = Need::latest;
+    part.latest = {static_cast<float>(lack) / static_cast<float>(part.bytes), part.stretch.from};
   }
   return part;
 }

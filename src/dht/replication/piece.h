@@ -9,7 +9,8 @@ namespace mosaic::dht {
 
 // A stretch in which a source may have entries that this peer lacks.
 struct Piece {
-  enum class Need : uint8_t { outline, entries, deletions };
+  // After `latest` it needs an outline.
+  enum class Need : uint8_t { latest, outline, entries, deletions };
 
   // Outlines begin with stretches of this length, if a store can sum as much at once.
   static constexpr uint64_t kCoarsestBytes = uint64_t{512} << 20;
@@ -21,6 +22,14 @@ struct Piece {
   uint64_t stretch_bytes = 0;
   // Roughly, of the entries in question. Huge if no source has told.
   uint64_t bytes = uint64_t{1} << 48;
+  // A peer that was away lacks what came last. That is strewn all over the stretch, but the source may have it together.
+  struct Latest {
+    float share = 0;
+    // Of those that are yet to be fetched.
+    Position from;
+  };
+  // It stays, so that the piece's parts do not ask again.
+  std::optional<Latest> latest = std::nullopt;
 
   // For one stretch of this piece's outline. Nothing if the source has nothing there that this peer needs.
   std::optional<Piece> part(Stretch outlined, const Digest& source, const Digest& own) const;

@@ -11,8 +11,14 @@ constexpr size_t kMostSummarized = 1024;
 
 uint64_t hash_of(const Entry& entry) { return entry_hash(entry.key, entry.name, entry.version); }
 
+// All entries, unless one of these is set.
+struct Choice {
+  bool only_deletions = false;
+  float latest_share = 0;
+};
+
 // Returns the position of the first entry that `take` refuses, if any.
-std::optional<Position> walk(Store& store, const Stretch& stretch, bool only_deletions, const Store::Visitor& take) {
+std::optional<Position> walk(Store& store, const Stretch& stretch, Choice choice, const Store::Visitor& take) {
   std::optional<Position> next;
   const auto visit = [&](const Entry& entry) {
     if (stretch.ends_before(entry)) {
@@ -23,8 +29,10 @@ std::optional<Position> walk(Store& store, const Stretch& stretch, bool only_del
     }
     return !next;
   };
-  if (only_deletions) {
+  if (choice.only_deletions) {
     store.scan_deletions(stretch, visit);
+  } else if (choice.latest_share > 0) {
+    store.scan_latest(stretch, choice.latest_share, visit);
   } else {
     store.scan(stretch.from.key, stretch.from.name, stretch.until.key, visit);
   }
@@ -76,7 +84,7 @@ wire::DifferenceRequest request_for(const Stretch& stretch, Range range) {
 
 Summary summarize(Store& store, const Stretch& stretch, bool only_deletions, size_t most_bytes) {
   Summary summary;
-  summary.next = walk(store, stretch, only_deletions, [&](const Entry& entry) {
+  summary.next = walk(store, stretch, {.only_deletions = only_deletions}, [&](const Entry& entry) {
     if (summary.hashes.size() == kMostSummarized * sizeof(uint64_t) || summary.bytes >= most_bytes) {
       return false;
     }
@@ -107,7 +115,8 @@ void find_missing(Store& store, const Stretch& stretch, const wire::DifferenceRe
   std::ranges::sort(held);
   const size_t page_bytes = std::clamp<size_t>(request.page_bytes(), 1, kMaxPageBytes);
   Batch missing;
-  const std::optional<Position> next = walk(store, stretch, request.only_deletions(), [&](const Entry& entry) {
+  const Choice choice{request.only_deletions(), request.latest_share()};
+  const std::optional<Position> next = walk(store, stretch, choice, [&](const Entry& entry) {
     const bool has_room = missing.bytes().size() < page_bytes;
     if (has_room && !std::ranges::binary_search(held, hash_of(entry))) {
       missing.add(entry);

@@ -60,6 +60,9 @@ class MemoryStore final : public Store {
     walk(stretch, [&](const Entry& entry) { return !entry.value.empty() || read(entry, visit); });
   }
 
+  // It does not know which came last.
+  void scan_latest(const Stretch& /*stretch*/, float /*share*/, const Visitor& /*visit*/) override {}
+
   Digest digest(const Stretch& stretch, uint64_t most_bytes) override {
     constexpr uint64_t kMostRead = 400'000;
     Digest digest;

@@ -18,7 +18,7 @@ class Returns : public testing::TestWithParam<int> {
   uint64_t draw(uint64_t bound) { return simulation_.world.random().below(bound); }
 
   // Saves, saves again or removes an image, at the holders alone. Each but the first misses one write in `missed`.
-  void write(uint64_t missed) {
+  void write(uint64_t missed, const Peer* left_out = nullptr) {
     const dht::Key image{hash64(bytes_of(draw(10) == 0 ? draw(images_ + 1) : ++images_))};
     const bool removes = draw(15) == 0;
     const dht::Version version{++versions_};
@@ -30,7 +30,7 @@ class Returns : public testing::TestWithParam<int> {
     }
     storage::testing::merge_into(model_, batch);
     for (Peer* peer : simulation_.cluster.members()) {
-      if (peer->number == 0 || draw(missed) != 0) {
+      if (peer != left_out && (peer->number == 0 || draw(missed) != 0)) {
         ASSERT_TRUE(peer->node->store().apply(batch));
       }
     }
@@ -74,6 +74,24 @@ TEST_P(Returns, AfterAPowerCutEverywhereEachHolderHasWhatAnyHad) {
   for (Peer* peer : simulation_.cluster.members()) {
     EXPECT_TRUE(contents_of(*peer) == model_) << peer->name();
   }
+}
+
+TEST_P(Returns, APeerThatLacksTheLatestPostingsNamesFewOfItsOwn) {
+  for (int round = 0; round < 3; ++round) {
+    fill(UINT64_MAX);
+  }
+  Peer& peer = simulation_.cluster.peer(1);
+  for (int writes = 0; writes < 150; ++writes) {
+    write(UINT64_MAX, &peer);
+  }
+  simulation_.cluster.crash(peer);
+  simulation_.cluster.start(peer);
+  simulation_.require_settling();
+  ASSERT_FALSE(simulation_.failed());
+  EXPECT_TRUE(contents_of(peer) == model_);
+  // It sends 8 bytes for each entry that it reads.
+  EXPECT_LT(peer.node->dht().status().repair_bytes_received, 0);
+  EXPECT_LT(peer.node->rpc().counters().datagrams_by_method.at(dht::method::kDifference.id), 0);
 }
 
 TEST_P(Returns, DamageThatNoComparisonReadsIsMendedWithinTwoDays) {
