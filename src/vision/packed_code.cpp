@@ -46,8 +46,8 @@ struct Model {
 
 consteval Model make_model() {
   // For each step, its bases and then the weights of every earlier level.
+  // NOLINTNEXTLINE(*-avoid-c-arrays): too long for std::array's deduction
   constexpr int16_t kNumbers[] = {
-  // NOLINT(*-avoid-c-arrays): too long for std::array's deduction
 #include "vision/packed_code_weights.inc"
   };
   Model model;
