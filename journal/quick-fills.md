@@ -45,6 +45,9 @@ The code has since gone back to a twentieth, because the row with the short queu
 **A wrong guess.** I blamed the opening for overshooting, and the second column shows that it hardly mattered. The cause was the grain. At 1.25 MB/s a stretch takes 42 ms,
 so a window that is two too wide already misses. A stretch now comes in up to six pages, each about 5 ms at the window's rate.
 
+The row with three thin lines later had a p99 of 1.17 to 1.23 with four seeds, and 1.51 and 1.53 with two. So the window now opens by 22%, which gives those two 1.45 and 1.47,
+and takes the row without a limit from 24.2 to 22.9 MB/s. A fifth gave 1.44 and 1.46, and 21.8 MB/s.
+
 ## On real peers
 
 `bench/distant_fill.py`: five peers on four cores of a shared machine, one list of 1.8 million postings, 100 searches a second.

@@ -20,7 +20,7 @@ constexpr Duration kGuessedRoundTrip = 150ms;
 constexpr Duration kLeastQueue = 1ms;
 constexpr int kQueuesInARoundTrip = 20;
 // In each round trip, as a share of the window. The queue overshoots by about as much of a round trip.
-constexpr double kOpening = 0.25;
+constexpr double kOpening = 0.22;
 constexpr double kSharpestClosing = 0.5;
 // A queue that has been gone for this many round trips was only a stall.
 constexpr double kClearWindowsToReopen = 2;
