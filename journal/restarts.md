@@ -27,7 +27,7 @@ It has one run of each, and the new one three, but for the last row. A stop that
 | it misses 300 | not run | **13.6 s; 5.8%** |
 | mappings a GB | 200 to 233 | 19 to 22 |
 
-Bold figures miss the aim of 1% and 5 s. A missed image lies in every list of so small a network, and each place costs about 100 kB. Taking the other holders' recent batches first should spare most of that, and is untried.
+Bold figures miss the aim of 1% and 5 s. A missed image lies in every list of so small a network, and each place costs about 100 kB. [The latest postings now come first](#the-latest-postings-first).
 The migration took about a minute, and grew no folder by over 5% in samples 15 s apart. Filling an empty peer was not timed on real peers.
 
 `restart_cost` opened 24.5 GB, seven times a sixth of that network, in 1.8 to 2.1 s and summed it in 0.15 s. It read 0.79%, with 1% of the images removed. Ten times did not fit the disk.
@@ -65,6 +65,22 @@ These were weighed on paper, and only the last was built. Values need no stored 
 A source outlines in stretches of up to 512 MiB, and each that differs again in eighths, down to 16 KiB. Sixteenths would save round trips, but a small segment is read wherever
 a boundary falls inside one of its buckets. Where a 32nd is missing, the outline goes straight to whole pages, found by reading as before. Round keys would leave pages half full.
 So fills kept their rates in `DistantFill`: 24.4, 4.3, 4.1, 3.1 and 5.0 MB/s. The old copy that lacks every 20th entry got through 32 MB of its range a second, against 27.
+
+## The latest postings first
+
+Missed postings are strewn over every list, so narrowing down reads a page or two of both copies for each. But the source has them together, in its shortest runs.
+So where a stretch of 1 MiB or more lacks under a 32nd, the pull first asks for each list's shortest runs, up to 1.5 times the missing share, or 6 times if one run takes it there. It then narrows down as before, so a wrong guess costs only those bytes.
+
+`bench/restarts.py --images 18000 --missed 300`, in turn on one network of six peers, of which the fullest had 0.7 GB. A crash alone takes 3.7 s.
+
+| | serves again after, s | reads, MB | the others read, MB |
+| --- | --- | --- | --- |
+| narrowing down alone | 7.3, 8.3, 8.3 | 145, 151, 153 | 273, 282, 283 |
+| the latest first, between those | 5.3, 5.8 | 62, 82 | 128, 155 |
+| the same, in three earlier runs | 5.2, 5.9, **7.5** | 45, 76, **141** | 105, 69, 157 |
+
+**The aim of 5 s is still missed**, and 100,000 images were not run again. The bad run gained nothing, perhaps because the source had merged the postings into long segments. We did not look.
+The holders' memory of recent batches, which we had meant to use, has at most 1 MiB for a range, and 300 images are more.
 
 ## Tombstones
 

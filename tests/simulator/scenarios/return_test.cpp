@@ -1,6 +1,7 @@
 // Whole peers whose long lists lie in different segments compare them by their digests.
 #include <gtest/gtest.h>
 
+#include "dht/context.h"
 #include "tests/simulator/simulation.h"
 #include "tests/storage/digests.h"
 
@@ -89,9 +90,10 @@ TEST_P(Returns, APeerThatLacksTheLatestPostingsNamesFewOfItsOwn) {
   simulation_.require_settling();
   ASSERT_FALSE(simulation_.failed());
   EXPECT_TRUE(contents_of(peer) == model_);
-  // It sends 8 bytes for each entry that it reads.
-  EXPECT_LT(peer.node->dht().status().repair_bytes_received, 0);
-  EXPECT_LT(peer.node->rpc().counters().datagrams_by_method.at(dht::method::kDifference.id), 0);
+  // Narrowing down alone takes over 320, most of them with the hashes of what it has.
+  EXPECT_LT(peer.node->rpc().counters().datagrams_by_method.at(dht::method::kDifference.id), 200);
+  constexpr uint64_t kMissedBytes = 75'000;
+  EXPECT_LT(peer.node->dht().status().repair_bytes_received, 4 * kMissedBytes);
 }
 
 TEST_P(Returns, DamageThatNoComparisonReadsIsMendedWithinTwoDays) {
