@@ -134,8 +134,8 @@ bool Contents::scan_postings(PostingList& list, IdSpan span, RowChoice choice, c
   bool stopped = false;
   const auto visit_row = [&](const Row& row, RowKind kind) {
     span.from = bound_of(row.id()) + 1;
-    if (span.from <= span.until &&
-        !(kind == RowKind::tombstone && choice.is_partial() && expired.has_passed_for(static_cast<const TombstoneRow&>(row).stored_at))) {
+    if (span.from <= span.until && !(kind == RowKind::tombstone && choice.is_partial() &&
+                                     expired.has_passed_for(static_cast<const TombstoneRow&>(row).stored_at))) {
       const bool live = kind == RowKind::posting;
       const std::string_view value = live ? bytes_of(static_cast<const PostingRow&>(row).value) : std::string_view();
       stopped = !visit({list.word(), PostingName(row.id()).view(), row.version, value});

@@ -149,8 +149,7 @@ std::optional<Posting> PostingList::find(PostingId id) const {
   return posting_of(found.row(), found.place.kind());
 }
 
-bool PostingList::scan(IdBound from, RowChoice choice,
-                       const std::function<bool(const Row&, RowKind)>& visit) {
+bool PostingList::scan(IdBound from, RowChoice choice, const std::function<bool(const Row&, RowKind)>& visit) {
   // The visitor may read the store, and so discard damaged runs: these copies keep them alive.
   const std::vector<std::shared_ptr<Segment>> segments = segments_;
   for (OrderedTail& entry : tails_) {

@@ -22,7 +22,8 @@ struct Piece {
   uint64_t stretch_bytes = 0;
   // Roughly, of the entries in question. Huge if no source has told.
   uint64_t bytes = uint64_t{1} << 48;
-  // A peer that was away lacks what came last. That is strewn all over the stretch, but the source may have it together.
+  // A peer that was away lacks what came last. That is strewn all over the stretch, but the source may have it
+  // together.
   struct Latest {
     float share = 0;
     // Of those that are yet to be fetched.
