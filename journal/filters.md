@@ -45,6 +45,17 @@ A stranger lists 300 crops of a photograph, and ours is a worse copy. Ours was f
 
 The 280 sieved reads hardly show in a profile. The excess is that nine of the ten places stay empty, so the search also looks behind all its other lookups for small crops of ours. We kept that.
 
+## Through each interface
+
+`bench/filters.py --descriptors 30` searches by an id among three peers. Its listings are small, so that 100,000 fit the disk. These are medians of 15, in ms, without a filter and with `mine`. `text` and `rights` took about as long as `mine`.
+
+| listings | stranger's copies | HTTP | Python | command | page |
+| --- | --- | --- | --- | --- | --- |
+| 100 | 1 | 1.3, 1.4 | 1.6, 1.5 | 8.8, 8.8 | 115, 105 |
+| 100 | 300 | 13, 25 | 14, 25 | 19, 29 | 415, 292 |
+
+Tests ran on the same cores during the second row. `profiles=true` added 0.3 ms. A profile is read in 1.3 ms, and changed in 4.5.
+
 ## The manual's page
 
 | `min_score` | none | 0.1 | 0.2 | 0.3 | 0.5 |
