@@ -49,7 +49,7 @@ These had 120 real peers on four cores of a busy computer, with every answer che
 
 | | 0.6.0 | now |
 | --- | --- | --- |
-| `bench/regions.py --unlabelled`: p50, p99, ms | 481, 610 | 152.5, 155.9 |
+| `bench/regions.py --unlabelled`: p50, p99, ms | 481, 610 | 152.5 thrice; 155.9, 157.6 and 157.6 |
 | five continents without labels: p50, ms | 550 to 660 | 126 and 127, with a p99 of 470 and 597 |
 | the same, with a town for each label | 550 to 660 | 126, with a p99 of 536 |
 | one newcomer with a label, after 20 s | 30 times the mean | a spare |
