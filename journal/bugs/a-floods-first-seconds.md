@@ -17,4 +17,7 @@ Letting requests wait for half a second without refusing them only puts the same
 **With [the door that reads ages](../door-by-age.md)** a flood on lines gets in for a third to two thirds of a second, and 3 to 5 s then go on draining it. A search's first messages are a small part of its cost, so the queue shows less than has been let in.
 Over a flood of 15 s, 120 peers keep 68 to 82% of their peak, or 33 to 44 requests a second. The door before kept 134% of its peak, but that was 22 a second.
 
+**Traced on starved machines.** The ages show a queue 150 ms after the step, and it grows by 0.6 s a second. The door sheds half from 240 ms of queue, so 450 to 500 ms of the flood get in.
+Extrapolating a growing queue by three or eight periods let in as much on three seeds, since its growth is too noisy from one period to the next. A door that shuts at 60 ms would halve it, but would also refuse searches after the stalls of real hosts. That was not built.
+
 **Test.** `Teams.TenTimesWhatTheLinesCarry` and `StarvedMachines.TenTimesWhatTheyBear` are expected failures. `Hubs.TenTimesThePublishesThatTheyCarry` is an expected failure. It fails for real below 40% of the peak.

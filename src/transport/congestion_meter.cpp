@@ -151,7 +151,7 @@ void CongestionMeter::add_own_wait(Duration waited) {
   if (in_line_ < Pressure::kBearableQueue) {
     line_was_clear_at_ = judged_at_;
   }
-  const Duration in_own_line = judged_at_ > line_was_clear_at_ + kStragglersTrickle ? in_line_ : 0us;
+  const Duration in_own_line = at_worst > 1 || judged_at_ > line_was_clear_at_ + kStragglersTrickle ? in_line_ : 0us;
   // A queue here alone bears twice as much, at any size.
   pressure_.note({.here = (1.0 * (in_own_line + thread_.standing()) / Pressure::kBearableQueue) - 1,
                   .at_worst = at_worst,

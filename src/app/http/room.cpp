@@ -9,9 +9,11 @@ Room::Part* Room::part_that_gives_way(const std::string& asker, size_t wanted) c
   const Client* own = nullptr;
   const Client* heaviest = nullptr;
   for (const auto& [name, client] : clients_) {
+    // A pool of connections that a burst has grown stays open, and nobody can show the token before it is let in.
+    const bool may_lose = !name.empty() || (stale_after_ && client.held > limit_ * 3 / 4);
     if (name == asker) {
       own = &client;
-    } else if (!name.empty() && !client.awaited.empty() && (client.parts > 1 || asker.empty()) &&
+    } else if (may_lose && !client.awaited.empty() && (client.parts > 1 || asker.empty()) &&
                (heaviest == nullptr || client.held > heaviest->held)) {
       heaviest = &client;
     }

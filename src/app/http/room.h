@@ -14,7 +14,8 @@ namespace mosaic::app {
 
 class Room {
  public:
-  // A client's name is empty if it has shown the token. It never loses room, and may take any other's.
+  // A client's name is empty if it has shown the token. It may take any other's room, and loses only idle connections
+  // beyond three quarters of all.
   class Part;
 
   // The last eighth is kept for parts up to `small`. Nothing tells a proxy's clients apart until they speak, so a

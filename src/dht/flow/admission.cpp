@@ -20,6 +20,8 @@ constexpr Duration kQueueBesideTheFew = 25ms;
 // bulk publisher is then slowed down and not sent errors.
 constexpr Duration kLongestSearchWait = 200ms;
 constexpr Duration kSearchRetry = 10ms;
+// More are no stall's doing, and their retries would take the thread from the searches that got in.
+constexpr size_t kMostSearchesWaiting = 128;
 constexpr Duration kLongestWriteWait = 3s;
 constexpr Duration kWriteRetry = 100ms;
 // The publishes that get in before it has would keep the queues full for seconds.
@@ -78,9 +80,11 @@ Task<Ticket> Admission::admit_search(Time deadline, double client_share) {
   const double lot = draw_lot(client_share);
   const Time give_up = std::min(deadline, clock_.now() + kLongestSearchWait);
   const bool has_lost = lot < pressure.on_searches();
+  const bool may_wait = part_of(waiting_searches_, client_share) < kMostSearchesWaiting;
+  const Ticket waiting = Ticket::counted_in(waiting_searches_);
   while ((has_lost && pressure.on_searches() > 0 && !is_one_of_few(searches_)) || !has_room_for_search(client_share)) {
     // Those that waited would all get in at once in a lull.
-    if (clock_.now() >= give_up || pressure.has_lasted()) {
+    if (clock_.now() >= give_up || pressure.has_lasted() || !may_wait) {
       ++counters_.searches_refused;
       co_return Ticket::refused(kOverloaded);
     }

@@ -32,6 +32,8 @@ class Admission {
   // Call it before any work on a search. After a refusal the whole search must be answered `busy`. It waits only
   // for a queue that has just appeared, and never past the deadline.
   Task<Ticket> admit_search(Time deadline = Time::max(), double client_share = 1);
+  // For the part of an admitted search that follows its reads.
+  Ticket count_ending_search() { return Ticket::counted_in(searches_); }
   // It may wait a few seconds for queues to shorten, so that a bulk publisher is slowed down and not sent errors.
   Task<Ticket> admit_write(Time deadline, double client_share = 1);
   // A removal may be urgent, so no queue refuses it. Beside others it waits as a publish does.
@@ -60,6 +62,7 @@ class Admission {
   transport::Rpc& rpc_;
   size_t searches_ = 0;
   size_t writes_ = 0;
+  size_t waiting_searches_ = 0;
   size_t waiting_writes_ = 0;
   size_t removals_ = 0;
   size_t waiting_removals_ = 0;

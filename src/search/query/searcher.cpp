@@ -127,6 +127,8 @@ Task<Outcome<SearchAnswer>> Searcher::search(Query query) {
       .options = query.options, .deadline = deadline, .client_share = query.client_share, .proof = query.proof.get()};
   Outcome<SearchAnswer> answer = co_await search_all(&query, &attempt, std::move(ticket));
   stopwatch.note("compared");
+  // A peer that holds every range waits for nobody else, so its door would never see a search under way.
+  const dht::Ticket hearing = admission_.count_ending_search();
   if (const std::vector<dht::Key> doubts = co_await query.proof->doubts(deadline - kTimeToAnswer); !doubts.empty()) {
     answer = without_doubts(std::move(answer), query, doubts);
     attempt.leftovers.clear();
