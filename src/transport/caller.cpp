@@ -68,6 +68,12 @@ void Caller::abandon(uint32_t id) {
   const auto abandoned = calls_.extract(id);
 }
 
+void Caller::let_go(uint32_t id) {
+  if (const auto found = calls_.find(id); found != calls_.end() && !is_local(found->second.to)) {
+    found->second.is_let_go = true;
+  }
+}
+
 bool Caller::was_heard(uint32_t id) const {
   const auto call = calls_.find(id);
   return call == calls_.end() || call->second.heard || is_local(call->second.to);
@@ -106,6 +112,10 @@ Frame Caller::frame_for(const Call& call, FrameKind kind) const {
 }
 
 void Caller::send_due(Call& call) {
+  if (call.is_let_go) {
+    call.timer.set(call.deadline, [this, &call] { on_silence(call); });
+    return;
+  }
   Frame frame = frame_for(call, FrameKind::request);
   frame.patient = call.options.patient && !call.asked_again && call.request.bytes() <= kFragmentBytes ? 1 : 0;
   call.request.send_burst(channel_, call.to, frame);
@@ -136,7 +146,7 @@ void Caller::on_silence(Call& call) {
     finish(call.id, std::nullopt);
     return;
   }
-  if (!call.request.has_due()) {
+  if (!call.request.has_due() && !call.is_let_go) {
     // The queues may have grown since the wait began.
     if (const Duration due = first_patience(call);
         meter_.pressure().on_publishes() > 0 && due > call.patience * 5 / 4) {
@@ -269,7 +279,7 @@ void Caller::on_reply_fragment(Call& call, const Frame& frame, std::string_view 
                           round_trip_of(frame, runtime_.clock.now() - runtime_.network.waited())});
     return;
   }
-  if (frame.ends_burst != 0) {
+  if (frame.ends_burst != 0 && !call.is_let_go) {
     send_receipt(call, frame.burst);
   }
   if (is_news && (first || frame.ends_burst != 0 || call.asked_again)) {

@@ -18,6 +18,7 @@ class Caller {
   uint32_t start(Contact to, Method method, std::string body, CallOptions options, ReplyHandler on_reply);
   // Does nothing if the call has ended.
   void abandon(uint32_t id);
+  void let_go(uint32_t id);
   bool was_heard(uint32_t id) const;
   std::optional<std::string_view> request(uint32_t id) const;
 
@@ -46,6 +47,7 @@ class Caller {
     // The other peer has refused it or is at work on it, so that silence is no sign of loss.
     bool is_kept_waiting = false;
     bool heard = false;
+    bool is_let_go = false;
     bool asked_again = false;
     // It has got no further since a resend that assumed a loss.
     bool awaits_rescue = false;

@@ -51,6 +51,12 @@ Rpc::Call::~Call() {
   }
 }
 
+void Rpc::Call::let_go() const {
+  if (caller_ != nullptr) {
+    caller_->let_go(id_);
+  }
+}
+
 bool Rpc::Call::was_heard() const { return caller_ == nullptr || caller_->was_heard(id_); }
 
 std::optional<std::string_view> Rpc::Call::request() const {

@@ -34,6 +34,9 @@ class Rpc {
     Call& operator=(Call&& other) noexcept;
     ~Call();
 
+    // Its reply is no longer worth a datagram, so nothing that is lost is asked for. One that comes whole is still
+    // taken.
+    void let_go() const;
     // The other peer has sent something for it, or it has ended.
     bool was_heard() const;
     // The body that it was started with. Nothing once it has ended, or if it never left this peer.

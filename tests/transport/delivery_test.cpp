@@ -69,6 +69,24 @@ TEST_F(Delivery, DroppedCallNeverCallsBack) {
   EXPECT_FALSE(called);
 }
 
+TEST_F(Delivery, CallThatIsLetGoAsksForNothingLostButTakesAWholeReply) {
+  ASSERT_TRUE(call(kEcho, "hello"));
+  for (const bool loses_one : {true, false}) {
+    world.fabric().set_filter([&, replies = 0](Address from, Address /*to*/, std::string_view /*datagram*/) mutable {
+      return from != server_host.address() || !loses_one || ++replies != 2;
+    });
+    const uint64_t sent = client_host.datagrams_sent();
+    std::optional<bool> was_answered;
+    const Rpc::Call pending =
+        client.start(server->self(), kEcho, noise(3000), {},
+                     [&](const std::optional<Reply>& reply) { was_answered = reply.has_value(); });
+    pending.let_go();
+    world.run_for(2s);
+    EXPECT_EQ(was_answered, !loses_one);
+    EXPECT_EQ(client_host.datagrams_sent() - sent, 3);
+  }
+}
+
 TEST_F(Delivery, StaleIncarnationCostsOneRoundTripOnce) {
   const Contact stale = server->self();
   restart_server();

@@ -164,6 +164,7 @@ void ReadRun::advance() {
     dispatch();
   }
   will_advance_ = false;
+  let_go_of_overtaken_calls();
   if (open_reads_ == 0) {
     timer_.cancel();
     if (finished_) {
@@ -179,6 +180,15 @@ void ReadRun::advance() {
     timer_due_ = earliest;
     // If this peer was itself held up, the replies are waiting in its socket. The second timer lets them in first.
     timer_.set(earliest, [this] { timer_.set(context_.clock.now(), [this] { on_timer(); }); });
+  }
+}
+
+void ReadRun::let_go_of_overtaken_calls() {
+  for (Attempt& attempt : attempts_) {
+    if (attempt.call != nullptr &&
+        std::ranges::all_of(reads_of(attempt), [this](uint32_t read) { return reads_[read].ended; })) {
+      std::exchange(attempt.call, nullptr)->let_go();
+    }
   }
 }
 
@@ -511,8 +521,11 @@ void ReadRun::send(uint32_t index, Duration patience, bool in_volley) {
   const auto call = context_.calls.emplace(context_.calls.end());
   const auto on_reply = [&context = context_, weak = weak_from_this(), call, holder, sent, in_volley,
                          index](const std::optional<transport::Reply>& reply) {
+    const std::shared_ptr<ReadRun> run = weak.lock();
+    if (run) {
+      run->attempts_[index].call = nullptr;
+    }
     if (reply) {
-      const std::shared_ptr<ReadRun> run = weak.lock();
       // The wait in this peer's own socket says nothing of holders.
       const Duration took = context.clock.now() - sent - context.network.waited();
       const Volley* volley = run ? run->volley_awaiting(index) : nullptr;
@@ -538,6 +551,7 @@ void ReadRun::send(uint32_t index, Duration patience, bool in_volley) {
   const transport::CallOptions options{
       .timeout = std::max(kLeastCallTimeout, kPatiencesInCallTimeout * patience), .resend = false, .tell_busy = true};
   *call = context_.rpc.start(holder.contact(), kReadMethod, request_of(attempt), options, on_reply);
+  attempt.call = &*call;
 }
 
 const Volley* ReadRun::volley_awaiting(uint32_t index) const {

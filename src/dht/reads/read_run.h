@@ -101,6 +101,8 @@ class ReadRun : public std::enable_shared_from_this<ReadRun> {
     std::optional<uint32_t> volley{};
     uint32_t place_in_volley = 0;
     bool is_paid = false;
+    // Until it ends, or is let go.
+    const transport::Rpc::Call* call = nullptr;
     // Only if its answers may rest on leases.
     std::optional<ProofRun::StageNumber> stage{};
   };
@@ -127,6 +129,8 @@ class ReadRun : public std::enable_shared_from_this<ReadRun> {
   // Null if the attempt went alone, or is already late.
   const Volley* volley_awaiting(uint32_t attempt) const;
   void leave_volley(Attempt& attempt, bool as_straggler);
+  // A long message that another holder has overtaken would otherwise be mended to the last datagram.
+  void let_go_of_overtaken_calls();
   Time due(const Attempt& attempt) const;
   void answer_locally(uint32_t attempt);
   std::span<const uint32_t> reads_of(const Attempt& attempt) const;
