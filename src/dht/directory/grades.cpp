@@ -9,8 +9,8 @@
 namespace mosaic::dht {
 namespace {
 
-// Reviews ride on sends, and even an idle peer sends about once a second.
-constexpr Duration kBetweenReviews = 900ms;
+// Reviews ride on sends. A peer that runs only for moments must find time to measure and to tell in one of them.
+constexpr Duration kBetweenReviews = 200ms;
 // A slow peer is seldom read, and so hears mostly from its team, of which most may be slow too.
 constexpr double kUsualQuantile = 0.25;
 // It falls three times as fast as it rises, and until then nobody is blamed.

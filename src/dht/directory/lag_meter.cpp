@@ -34,7 +34,7 @@ void LagMeter::Path::add_excess(Duration sample) {
 }
 
 void LagMeter::Mean::add(Duration sample) {
-  const Duration capped = std::clamp(sample, 0us, std::min(kLongestSample, kLeastCap + (kMeansInCap * last_read_)));
+  const Duration capped = std::clamp(sample, 0us, kLongestSample);
   const double remembered = std::max(kSamplesRemembered, ++new_samples_);
   samples_ = std::min(samples_ + 1, remembered);
   micros_ += (static_cast<double>(capped.count()) - micros_) / samples_;
@@ -46,6 +46,8 @@ Duration LagMeter::Mean::read(double kept) {
   new_samples_ = 0;
   return last_read_;
 }
+
+void LagMeter::add_age(Duration age) { ages_.add(std::min(age, kLeastCap + (kMeansInCap * ages_.last_read()))); }
 
 void LagMeter::add_round_trip(Address other, Duration round_trip) {
   // Zero stands for none, and a jump of the calendar can make it less.

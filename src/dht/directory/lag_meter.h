@@ -16,13 +16,13 @@ class LagMeter {
 
   void add_wait(Duration waited) { waits_.add(waited); }
   // The rest are for peers on other machines, and this one for those that are near and not slow.
-  void add_age(Duration age) { ages_.add(age); }
+  void add_age(Duration age);
   void add_round_trip(Address other, Duration round_trip);
   void add_loss(Address other);
   // Or the only quick peer of a team would take the others' lag for its own.
   void note_whether_slow(Address other, bool is_slow);
 
-  // Call it about once a second.
+  // Call it every second or more often.
   Duration read();
 
  private:
@@ -32,6 +32,7 @@ class LagMeter {
     void add(Duration sample);
     // Afterwards the samples so far count only by that share.
     Duration read(double kept);
+    Duration last_read() const { return last_read_; }
 
    private:
     Duration last_read_{};
