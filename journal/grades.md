@@ -56,7 +56,7 @@ Each row adds to the one above, with 320 to 480 volunteers and one run. Hedges a
 
 ## The result
 
-480 peers, 50 s of each fault after its first 10, one run each, before → after. The waits are of askers that are not slow. The build had its reviews on a timer still.
+480 peers, 50 s of each fault after its first 10, one run each, before → after. The waits are of askers that are not slow. That build reviewed its lag once a second.
 
 | a quarter of the machines | on 24 machines: hedges of all, % | p50; p99, ms | as volunteers: hedges of all, % | p50; p99, ms |
 | --- | --- | --- | --- | --- |
@@ -76,3 +76,23 @@ The oracle had a p99 of 93 ms beside stopped peers, where grades had 95. Only mo
 
 The only quick holder of a team gets all its reads, so the busiest peer serves 4 to 5 times the mean, where it served 2.5. `GradesTest.DoNotBuryTheOnlyQuickHolderOfABusyTeam` offers a team one and a half times what that holder manages.
 It grades itself, and settles at 93% of its capacity with a queue of under 15 ms, since each asker scales a grade at random. Its first 3 s are a storm of hedges, with and without grades.
+
+## Three more changes, from the stress rows
+
+Each is over the calm, in seeds 1, 2 and 3, and adds to those above it. The tables above predate them.
+
+| row and figure; its limit | before | change | after |
+| --- | --- | --- | --- |
+| one of six loses half: datagrams; 1.2 | **1.24**, 1.15, 0.88 | a call that a hedge has overtaken asks for nothing that it lost | 0.88, 1.12, 1.18 |
+| the same, coming and going | **1.22**, 1.08, 1.07 | | 1.16, 1.14, 1.15 |
+| one of twelve loses a fifth: p99; 1.5 | **1.52**, 0.99, 1.36 | | 1.13, 0.99, 1.02 |
+| 6 of 120 run 0.5 s in 5: p99; 1.5 | **1.55**, 1.37, 1.44 | a peer reviews its lag every 0.2 s, not 0.9, and its own waits count in full | **1.59**, 1.10, 1.47 |
+| | | a record's holder gets only as long as the volley before it took | 1.42, 1.36, 1.45 |
+
+The seeds differ more than the first change moves the datagrams, so it shows no more than a narrower spread there. The second ended the hedges 5 s after the fault began, not 14, but those 5 s make the p99.
+We take the rest to have been the patience of an asker that seldom searches, which stays near its first guess of two round trips.
+
+## What it costs in a flood
+
+Under ten times what starved machines bear, grades raised the peak that the row finds, from 122 and 98 requests a second to 135 in both seeds. The flood is a multiple of that, and its goodput after 3 s fell from 82 and 95% of the peak to 62 and 35%.
+We did not separate the larger flood from any harm by grades that are stale while the queues drain.

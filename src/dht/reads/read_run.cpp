@@ -24,6 +24,8 @@ constexpr int kPatiencesInCallTimeout = 8;
 // A round trip passes two queues, and some are twice as long as the middling one.
 constexpr int kQueuesBeforeHedge = 4;
 constexpr int kOwnLagsBeforeHedge = 2;
+// More records in one reply take longer than the lookups did.
+constexpr uint32_t kFewReads = 2;
 // A peer that is wrongly listed as gone denies it sooner.
 constexpr Duration kSurelyGoneAfter = 5s;
 constexpr Duration kLateInAFlood = 700ms;
@@ -213,14 +215,18 @@ void ReadRun::on_timer() {
         move_on(attempt);
       }
     }
-    // Records are often asked for just before a lookup proves late.
-    for (Attempt& attempt : attempts_) {
-      if (attempt.holder && attempt.due != Time::max() && !silent_.empty()) {
-        attempt.due = std::min(attempt.due, attempt.sent + patience_for(*attempt.holder));
-      }
-    }
+    hasten_lone_messages();
   }
   advance();
+}
+
+// Records are often asked for just before a volley shows how long a reply takes, or a lookup proves late.
+void ReadRun::hasten_lone_messages() {
+  for (Attempt& attempt : attempts_) {
+    if (attempt.holder && attempt.due != Time::max()) {
+      attempt.due = std::min(attempt.due, attempt.sent + patience_for(attempt));
+    }
+  }
 }
 
 void ReadRun::move_on(uint32_t index) {
@@ -483,7 +489,7 @@ void ReadRun::send_all(std::span<const uint32_t> attempts) {
       continue;
     }
     const bool is_volley = alike.size() >= Volley::kLeastMessages;
-    const Duration patience = patience_for(holder_of(alike.front()));
+    const Duration patience = patience_for(attempts_[alike.front()]);
     for (uint32_t place = 0; const uint32_t attempt : alike) {
       attempts_[attempt].place_in_volley = place++;
       send(attempt, patience, is_volley);
@@ -496,14 +502,22 @@ void ReadRun::send_all(std::span<const uint32_t> attempts) {
   }
 }
 
-// Beside one silent holder another is likelier than a long tail, and the volley has just shown how long a reply takes.
-Duration ReadRun::patience_for(const PeerInfo& holder) {
+// A peer that seldom searches learns the tail slowly, and the volley has just shown how long a reply takes. Beside one
+// silent holder, another is likelier than a long tail.
+Duration ReadRun::patience_for(const Attempt& attempt) {
+  const PeerInfo holder = attempt.holder.value_or(PeerInfo{});
   const Duration learned = context_.patience(holder);
-  if (silent_.empty() || !usual_time_ || context_.latency.is_much_further(holder, usual_time_->first) ||
-      !context_.can_afford_haste()) {
+  if (!usual_time_ || context_.latency.is_much_further(holder, usual_time_->first) || !context_.can_afford_haste()) {
     return learned;
   }
-  return std::min(learned, (usual_time_->second * 5 / 4) + LatencyModel::kLeastMargin);
+  const Duration usual = usual_time_->second * 5 / 4;
+  if (!silent_.empty()) {
+    return std::min(learned, usual + LatencyModel::kLeastMargin);
+  }
+  const bool is_like_the_volley = time_of_most_ && attempt.count <= kFewReads;
+  return is_like_the_volley
+             ? std::min(learned, std::max(usual, *time_of_most_) + LatencyModel::kLeastMargin + context_.for_own_lag())
+             : learned;
 }
 
 void ReadRun::send(uint32_t index, Duration patience, bool in_volley) {
@@ -571,6 +585,10 @@ void ReadRun::on_reply(uint32_t index, Incarnation from, std::string_view reply)
     volleys_[*volley].note_reply(attempts_[index].place_in_volley, context_.clock.now());
     if (const std::optional<Duration> median = volleys_[*volley].median_if_just_reached()) {
       usual_time_ = {attempts_[index].holder.value_or(PeerInfo{}), *median};
+    }
+    if (const std::optional<Duration> most = volleys_[*volley].time_if_only_stragglers_are_left(context_.clock.now())) {
+      time_of_most_ = most;
+      hasten_lone_messages();
     }
   }
   advance_soon();

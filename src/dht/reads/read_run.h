@@ -124,7 +124,8 @@ class ReadRun : public std::enable_shared_from_this<ReadRun> {
   void join_proof(std::span<Attempt> attempts);
   std::string request_of(const Attempt& attempt) const;
   void send_all(std::span<const uint32_t> attempts);
-  Duration patience_for(const PeerInfo& holder);
+  Duration patience_for(const Attempt& attempt);
+  void hasten_lone_messages();
   void send(uint32_t attempt, Duration patience, bool in_volley);
   // Null if the attempt went alone, or is already late.
   const Volley* volley_awaiting(uint32_t attempt) const;
@@ -166,6 +167,8 @@ class ReadRun : public std::enable_shared_from_this<ReadRun> {
   std::vector<Key> keys_answered_;
   // The median round trip of the last volley, and the holder that took it.
   std::optional<std::pair<PeerInfo, Duration>> usual_time_;
+  // That within which all but its stragglers came.
+  std::optional<Duration> time_of_most_;
   size_t open_reads_ = 0;
   Stopwatch stopwatch_;
   // The reads that travelled first, if they are timed.

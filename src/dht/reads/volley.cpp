@@ -38,6 +38,10 @@ void Volley::note_reply(size_t place, Time now) {
 
 bool Volley::awaits_only_stragglers() const { return unanswered_ <= messages_ / kMessagesForEachStraggler; }
 
+std::optional<Duration> Volley::time_if_only_stragglers_are_left(Time now) const {
+  return unanswered_ == messages_ / kMessagesForEachStraggler ? std::optional(now - sent_at_) : std::nullopt;
+}
+
 void Volley::wait_for_more(Time now) { due_ = now + patience_ + (rear_has_answered_ ? 0us : kOwnStall); }
 
 }  // namespace mosaic::dht

@@ -26,6 +26,8 @@ class Volley {
   std::optional<Duration> median_if_just_reached() const {
     return unanswered_ == messages_ / 2 ? std::optional(half_answered_at_ - sent_at_) : std::nullopt;
   }
+  // Likewise, if it was the last before the stragglers.
+  std::optional<Duration> time_if_only_stragglers_are_left(Time now) const;
   // When those that are still unanswered are late.
   Time due() const { return due_; }
 
