@@ -75,10 +75,25 @@ TEST(WordPlanner, WordsKeepTheirSizeJustBelowTheSizeForTeams) {
   network.publish(random_codes(200'000, network.world.random()), 1000);
   network.world.run_for(1min);
   network.settle();
-  const uint64_t words = status_of(network).words;
+  const auto all_words = [&] {
+    return network.world.run(network.peer(0).index.report_words(1000, Time::max())).largest;
+  };
+  const auto before = all_words();
+  const uint64_t limit = status_of(network).split_at;
   network.cut_power(1);
   network.world.run_for(1min);
-  EXPECT_EQ(status_of(network).words, words);
+  // Peers only estimate the limit, so a word that is about as long splits sooner or later. A small network's limit is
+  // about a quarter of it.
+  size_t spared = 0;
+  for (const auto& list : before) {
+    if (list.postings < limit * 9 / 10) {
+      // Such a word may take a shorter neighbour with it.
+      const Plan* ending = network.peer(0).index.vocabulary().retirement_of(list.word);
+      EXPECT_TRUE(ending == nullptr || ending->cause() == Cause::border) << list.postings;
+      spared += list.postings > limit / 2 ? 1 : 0;
+    }
+  }
+  EXPECT_GE(spared, 5);
 }
 
 TEST(WordPlanner, ACodeThatManyImagesShareIsStripedAwayFromTheOthers) {

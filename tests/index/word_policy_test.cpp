@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "index/upkeep/even_centres.h"
 #include "runtime/simulated/seeded_random.h"
 #include "tests/index/clusters.h"
 
@@ -166,6 +167,19 @@ TEST_F(WordPolicyTest, ALullUndoesNoSplitForTrafficUnlessTheListsEmptyToo) {
   limits.quiet = true;
   EXPECT_EQ(merging(cold, {}, Cause::traffic), 0);
   EXPECT_EQ(merging(std::vector<WordLoad>(8, {10, 0}), {}, Cause::traffic), 8);
+}
+
+TEST_F(WordPolicyTest, AWideSplitDividesFurtherLookupsEvenly) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    const std::vector<vision::Code> lookups = cluster(random_code(random), 9024, random);
+    const Plan plan = plan_for_traffic(kFirstWord, 5000, 16.1, std::span(lookups).first(1024), seed).value();
+    ASSERT_EQ(plan.fanout(), 40);
+    const auto most_of = [&](const vision::Centres& centres) {
+      return std::ranges::max(count_nearest(centres, std::span(lookups).subspan(1024)));
+    };
+    EXPECT_LT(most_of(plan.centres()),
+              most_of(vision::Centres::train(std::span(lookups).first(1024), 40, seed)) * 3 / 4);
+  }
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "dht/config.h"
+#include "index/upkeep/even_centres.h"
 
 namespace mosaic::index {
 namespace {
@@ -62,11 +63,7 @@ constexpr double kFullPool = 0.5;
 constexpr double kShrunkFamily = 0.75;
 
 double largest_share(const vision::Centres& centres, std::span<const vision::Code> codes) {
-  std::vector<size_t> counts(centres.size());
-  for (const vision::Code& code : codes) {
-    ++counts[centres.nearest(code).index];
-  }
-  return static_cast<double>(std::ranges::max(counts)) / static_cast<double>(codes.size());
+  return static_cast<double>(std::ranges::max(count_nearest(centres, codes))) / static_cast<double>(codes.size());
 }
 
 // Codes are all about as long, so the border between a code and a shorter one in its direction cuts off only those
@@ -172,7 +169,8 @@ std::optional<Plan> plan_for_traffic(Word word, uint64_t length, double share, s
                                      uint64_t seed) {
   const size_t wanted =
       std::min(static_cast<size_t>(share / kFreshSuccessorsLookups), lookups.size() / kLeastLookupsPerCentre);
-  vision::Centres centres = vision::Centres::train(lookups, std::clamp(wanted, kFanout, Plan::kMaxFanout), seed);
+  vision::Centres centres = wanted > kFanout ? train_even_centres(lookups, std::min(wanted, Plan::kMaxFanout), seed)
+                                             : vision::Centres::train(lookups, kFanout, seed);
   if (largest_share(centres, lookups) > kMostKeptByTraffic) {
     return std::nullopt;
   }
