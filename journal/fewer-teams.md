@@ -34,9 +34,33 @@ Two figures that had no limit fell further than recall: 0.6 points fewer synthet
 
 A query with keypoints asks 240 words, not 300, and its recall at full density stayed at 0.988.
 
-RECALL_TABLE
+Smaller networks, by [`recall_bench`](packing.md) among 2,000 to 60,000 images, with hot synthetic words split. Hard recall@1, and in brackets the teams asked:
 
-REAL_PEERS
+| peers | synthetic: before | now | OpenCV: before | now |
+| --- | --- | --- | --- | --- |
+| 16 | .968 (4) | .970 (4) | .984 (4) | .983 (4) |
+| 2,400 | .980 (110) | .979 (108) | .984 (112) | .984 (110) |
+| 6,000 | .980 (146) | .974 (120) | .981 (135) | .980 (120) |
+| 60,000 | .968 (201) | .963 (128) | .976 (185) | .970 (127) |
+
+**So a large network that is nearly empty loses up to 0.6 points,** since depth cannot help it. Sixteen peers make the same 88 lookups, and plan in 131 to 155 µs, against 124 to 149.
+
+### Real peers
+
+720 peers had the 26,000 words of 60,000, and 2,000 images, on three cores of a crowded machine. Each design was a further peer that only asked, 20 times a second for 20 s, [in turn](experiments/askers_in_turn.py).
+They make only 180 teams, so many words share a datagram, and the gain is a third of that at full size. No answer was wrong or partial.
+
+| a search | before | one stage | two stages |
+| --- | --- | --- | --- |
+| read messages | 120, 121, 121 | 96, 96, 97 | 83, 89, 86 |
+| datagrams that the asker sends | 138, 139, 139 | 114, 114, 115 | 101, 107, 104 |
+| and receives | 160, 160, 161 | 145, 147, 146 | 132, 144, 137 |
+| records asked for | 2.7, 2.6, 2.7 | 3.2, 3.3, 3.3 | 3.2, 3.6, 3.4 |
+| the asker's CPU, ms | 7.3, 7.6, 7.4 | 6.5, 6.8, 6.6 | 6.5, 6.6, 6.4 |
+| p50, ms | 19, 19, 20 | 16, 18, 16 | 15, 19, 16 |
+| p99, ms | 55, 45, 47 | 35, 63, 44 | 40, 65, 40 |
+
+With 400 searches a run, the p99 tells the designs no further apart than the runs. Reading weak candidates gives back about 10 datagrams a search, of the 120 to 146 that full size saves.
 
 ## What each change gains
 

@@ -51,3 +51,19 @@ A cluster that does hurt is still spread. In the simulator, 1,000 peers got 20,0
 
 **The target of 250 was missed for the first 17 s.** The nearer a load is to the harmless rate, the longer its holders bear with it, so a burst splits nothing.
 We have not run moving hot words on real peers at a size where they hurt.
+
+## Even successors
+
+Among 500 simulated peers, one word drew 2,000 lookups a second at each holder. It split about 40 ways within 2 s, but the busiest peer then stayed near 250. We had suspected slow decisions, and successors that share a team.
+The cause was the split itself. With 25 samples for each centre, k-means leaves some centres near the middle, and one of those drew a tenth to a fifth of all new lookups. Its list was often too short to split again.
+
+| the busiest peer's lookups a second, 12 to 14 s after the load began | six seeds |
+| --- | --- |
+| k-means, with keys chosen so that busy successors share no team, and relief by the busiest holder's rate | 155, 185, 238, 244, 256, 265 |
+| the same without those two, four of the seeds | 185, 238, 256, 265 |
+| **the centres moved to one distance from the middle** | 85, 105, 123, 147, 158, 171 |
+
+Those two changed no figure, with the moved centres either, and are left out. The moved centres are taken only for splits of over 8 ways, and only if they divide a held-out quarter of the sample more evenly.
+
+The test's codes scatter alike in all directions, which is the worst case. With synthetic images and 60,000 peers' words, one round of splits left the hottest word with 1.59 of a team's lookups, against 1.54, and hard recall went from 0.9630 to 0.9625.
+So this is unlikely to cure the busiest peers on [24 machines](twenty-four-machines.md).

@@ -113,6 +113,8 @@ packing gain more, but would [put a hot word's successors there too](one-look.md
 
 ## What a search asks
 
+This was so until [the limit became 128 words](fewer-teams.md).
+
 A search's **breadth** sets how much it asks. It is 80 for bare descriptors and 192 for a query with keypoints, or a quarter of the query's descriptors if that is more.
 The number of descriptors looked up is at least three quarters of the breadth, if the query has so many. With a breadth of 80 a search asks:
 

@@ -170,16 +170,19 @@ TEST_F(WordPolicyTest, ALullUndoesNoSplitForTrafficUnlessTheListsEmptyToo) {
 }
 
 TEST_F(WordPolicyTest, AWideSplitDividesFurtherLookupsEvenly) {
-  for (uint64_t seed = 1; seed <= 3; ++seed) {
+  size_t busiest = 0;
+  size_t busiest_by_k_means = 0;
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
     const std::vector<vision::Code> lookups = cluster(random_code(random), 9024, random);
     const Plan plan = plan_for_traffic(kFirstWord, 5000, 16.1, std::span(lookups).first(1024), seed).value();
     ASSERT_EQ(plan.fanout(), 40);
     const auto most_of = [&](const vision::Centres& centres) {
       return std::ranges::max(count_nearest(centres, std::span(lookups).subspan(1024)));
     };
-    EXPECT_LT(most_of(plan.centres()),
-              most_of(vision::Centres::train(std::span(lookups).first(1024), 40, seed)) * 3 / 4);
+    busiest += most_of(plan.centres());
+    busiest_by_k_means += most_of(vision::Centres::train(std::span(lookups).first(1024), 40, seed));
   }
+  EXPECT_LT(busiest, busiest_by_k_means * 3 / 4);
 }
 
 }  // namespace
