@@ -44,6 +44,7 @@ Smaller networks, by [`recall_bench`](packing.md) among 2,000 to 60,000 images, 
 | 60,000 | .968 (201) | .963 (128) | .976 (185) | .970 (127) |
 
 **So a large network that is nearly empty loses up to 0.6 points,** since depth cannot help it. Sixteen peers make the same 88 lookups, and plan in 131 to 155 µs, against 124 to 149.
+The 2,552 searches of a small set from `bench/pictures`, on four real peers, found the same share of each kind of edit as before.
 
 ### Real peers
 
