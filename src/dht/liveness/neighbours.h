@@ -94,6 +94,7 @@ class Neighbours {
   bool is_busy(Time now) const { return now < busy_until_; }
   // A wait that suits a quick network, with room for what even the quickest neighbour now takes.
   Duration stretch(Duration usual) const { return usual + (2 * round_trip_); }
+  double scale() const { return scale_; }
   // Next to nothing in a small network.
   Duration scaled(Duration wait) const { return std::chrono::duration_cast<Duration>(scale_ * wait); }
   // A queue is no death. This is how much silence a recent overload explains, or a neighbour's recent `stall`.

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <map>
 #include <ranges>
-#include <set>
 
 #include "dht/common_wire.h"
 #include "dht/wire_time.h"
@@ -16,25 +15,9 @@ namespace {
 constexpr Duration kHeadStart = 50ms;
 constexpr Duration kPatienceWithSilence = 250ms;
 constexpr Duration kUntimedRoundTrip = 100ms;
-// An overload makes some machines several times later than others.
-constexpr int kTimesTheReferees = 6;
 constexpr Duration kTurn = 200ms;
 constexpr Duration kPause = 500ms;
 constexpr Duration kPauseWhileAllAreLate = 2s;
-
-// What the referees have said so far.
-struct Opinions {
-  size_t reached = 0;
-  size_t failed = 0;
-  std::set<Incarnation> missing;
-  // The round trip to each, which for the missing is a guess.
-  std::map<Incarnation, Duration> paths;
-  // Beyond their patience, until enough had failed.
-  std::optional<Duration> quorum_took;
-
-  // Referees that do not answer themselves show trouble that is not the suspect's.
-  bool find_late() const { return failed >= reached + missing.size() || (failed > 1 && failed > missing.size()); }
-};
 
 void fill_datagram(auto& message) {
   // For the padding's tag and length.
@@ -43,28 +26,6 @@ void fill_datagram(auto& message) {
 }
 
 }  // namespace
-
-std::vector<PeerInfo> referees_for(const Config& config, const PeerInfo& judge, const PeerInfo& suspect) {
-  const auto those = [&](auto is_fit) {
-    std::vector<PeerInfo> found;
-    for (const Member& member : config.members) {
-      if (!member.suspended && member.peer.id != judge.id && member.peer.id != suspect.id && is_fit(member.peer)) {
-        found.push_back(member.peer);
-      }
-    }
-    return found;
-  };
-  std::vector<PeerInfo> elsewhere =
-      those([&](const PeerInfo& peer) { return peer.machine != judge.machine && peer.machine != suspect.machine; });
-  if (!elsewhere.empty()) {
-    return elsewhere;
-  }
-  // Nothing tells the two ends of a bad line apart, so the machine with most votes prevails.
-  const size_t own_votes = std::ranges::count_if(
-      config.members, [&](const Member& member) { return member.votes && member.peer.machine == judge.machine; });
-  const uint32_t trusted = own_votes >= config.majority() ? judge.machine : suspect.machine;
-  return those([&](const PeerInfo& peer) { return peer.machine == trusted; });
-}
 
 Inquests::Inquests(Context& context, const Replicas& replicas, std::function<void()> on_verdict)
     : context_(context), replicas_(replicas), on_verdict_(std::move(on_verdict)) {
@@ -150,73 +111,58 @@ Task<Inquests::Finding> Inquests::examine(Config config, PeerInfo suspect, bool 
   const Duration patience = is_silent ? std::min(kPatienceWithSilence + round_trips, kLateAfter) : kLateAfter;
   std::vector<PeerInfo> referees = referees_for(config, context_.self, suspect);
   std::erase_if(referees, [this](const PeerInfo& peer) { return context_.directory.is_gone(peer.id); });
+  const Duration head_start = std::min(kHeadStart + round_trips, patience);
+  if (referees.empty()) {
+    co_return Finding::nothing;
+  }
+  Opinions opinions(head_start + patience, guess_paths(referees, suspect), context_.neighbours.scale());
 
   Promise<> news(context_.clock());
   Timer alarm(context_.clock());
-  const auto until = [&](Time time) {
+  const auto news_or = [&](Duration time) {
     news = Promise<>(context_.clock());
-    alarm.set(time, [&news] { news.set(); });
+    alarm.set(began + time, [&news] { news.set(); });
     return news.future();
   };
-  std::optional<Duration> echo_took;
   std::vector<transport::Rpc::Call> calls;
   calls.push_back(probe(suspect, {}, [&](bool /*reached*/, Duration /*round_trip*/) {
-    echo_took = context_.now() - began;
+    opinions.hear_suspect(context_.now() - began);
     news.set();
   }));
-  co_await until(began + std::min(kHeadStart + round_trips, patience));
-  if (echo_took || referees.empty() || !context_.account.spend(ControlAccount::Need::epoch, 2 * referees.size())) {
+  co_await news_or(head_start);
+  if (opinions.decided_at() == 0s || !context_.account.spend(ControlAccount::Need::epoch, 2 * referees.size())) {
     co_return Finding::nothing;
   }
-
-  const Time judged_at = context_.now() + patience;
-  Opinions opinions;
-  const auto count = [&](Incarnation referee, bool reached, Duration round_trip) {
-    ++(reached ? opinions.reached : opinions.failed);
-    opinions.missing.erase(referee);
-    opinions.paths[referee] = round_trip;
-    if (!opinions.quorum_took && opinions.find_late()) {
-      opinions.quorum_took = context_.now() - judged_at;
-      // The write would next wait for those.
-      std::ranges::for_each(opinions.missing, [this](Incarnation other) { open(other, true); });
-    }
-    news.set();
-  };
   wire::Probe question;
   *question.mutable_suspect() = to_wire(suspect);
   question.set_patience_ms(to_wire_ms(patience));
-  const auto last_path = [&](const PeerInfo& peer) {
-    return context_.neighbours[peer.incarnation].recent_round_trip(began);
+  for (const PeerInfo& referee : referees) {
+    calls.push_back(probe(referee, question, [&, run = referee.incarnation](bool reached, Duration round_trip) {
+      opinions.hear_referee(run, reached, round_trip, context_.now() - began);
+      news.set();
+    }));
+  }
+  while (context_.now() < began + opinions.decided_at()) {
+    co_await news_or(opinions.decided_at());
+    // The write would next wait for those.
+    for (const Incarnation other : opinions.do_enough_fail() ? opinions.missing() : std::set<Incarnation>()) {
+      open(other, true);
+    }
+  }
+  co_return opinions.finding();
+}
+
+std::map<Incarnation, Duration> Inquests::guess_paths(const std::vector<PeerInfo>& referees,
+                                                      const PeerInfo& suspect) const {
+  const auto last_to = [this](const PeerInfo& peer) {
+    return context_.neighbours[peer.incarnation].recent_round_trip(context_.now());
   };
+  std::map<Incarnation, Duration> paths;
   for (const PeerInfo& referee : referees) {
     // Beside a deep queue, silence may be another.
-    opinions.paths[referee.incarnation] = last_path(last_path(suspect) > kMissedBeat ? suspect : referee);
-    opinions.missing.insert(referee.incarnation);
-    calls.push_back(probe(referee, question, std::bind_front(count, referee.incarnation)));
+    paths[referee.incarnation] = last_to(last_to(suspect) > kMissedBeat ? suspect : referee);
   }
-
-  while (true) {
-    // Among teams, a queue at any other member may be an overload, which suspensions would add to.
-    const Duration slowest = context_.neighbours.scaled(std::ranges::max(opinions.paths | std::views::values));
-    const Duration took = opinions.quorum_took.value_or(0s);
-    const Duration allowed =
-        std::max(judged_at - began + (kTimesTheReferees / 2 * took), kTimesTheReferees * std::max(took, slowest));
-    const Duration for_the_missing = opinions.quorum_took ? context_.neighbours.scaled(kLateAfter) : kLateAfter;
-    const Time over_at =
-        std::max(began + std::min(allowed, kLease), judged_at + (opinions.missing.empty() ? 0s : for_the_missing));
-    if (echo_took && *echo_took <= allowed) {
-      co_return Finding::nothing;
-    }
-    if (context_.now() >= over_at && opinions.quorum_took) {
-      co_return allowed < kLease ? Finding::late : Finding::nothing;
-    }
-    if (context_.now() >= over_at) {
-      const Finding unless_reached =
-          2 * opinions.missing.size() > referees.size() ? Finding::all_are_late : Finding::nothing;
-      co_return opinions.reached == referees.size() ? Finding::broken_path : unless_reached;
-    }
-    co_await until(over_at);
-  }
+  return paths;
 }
 
 Task<wire::Echo> Inquests::answer(wire::Probe question) {

@@ -1,19 +1,17 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <vector>
 
 #include "dht/consensus/replicas.h"
+#include "dht/liveness/opinions.h"
 
 namespace mosaic::dht {
 
-// The members that `judge` asks for their opinion of `suspect`. Where they can be, they are on neither's machine, so
-// that a bad line cannot vouch for itself or blame others.
-std::vector<PeerInfo> referees_for(const Config& config, const PeerInfo& judge, const PeerInfo& suspect);
-
-// Finds out whether a fellow holder that has kept something waiting is itself late. It is if this peer and several
-// referees fail to get a full datagram synced and sent back by it, in far longer than the referees take to do that
-// themselves. Nothing that is promised rests on the verdict. See docs/suspension.md.
+// Finds out whether a fellow holder that has kept something waiting is itself late. It is sent a probe: a full
+// datagram, which it echoes after a sync. That tries its line, its datagrams' size and its disk. Unless the echo comes
+// at once, referees probe it too.
 class Inquests {
  public:
   // `on_verdict` runs when a Neighbour has been found late.
@@ -25,7 +23,7 @@ class Inquests {
   void open_in_turn(Incarnation suspect);
 
  private:
-  enum class Finding : uint8_t { nothing, late, broken_path, all_are_late };
+  using Finding = Opinions::Finding;
   using OnEcho = std::function<void(bool reached, Duration round_trip)>;
 
   // One in which both this peer and that run are holders.
@@ -33,6 +31,7 @@ class Inquests {
   Task<> open_after(Incarnation suspect, Duration wait);
   Task<> hold(Config config, PeerInfo suspect, bool is_silent);
   Task<Finding> examine(Config config, PeerInfo suspect, bool is_silent);
+  std::map<Incarnation, Duration> guess_paths(const std::vector<PeerInfo>& referees, const PeerInfo& suspect) const;
   // `on_echo` runs only if that very run answers.
   transport::Rpc::Call probe(const PeerInfo& peer, wire::Probe question, OnEcho on_echo);
   Task<wire::Echo> answer(wire::Probe question);

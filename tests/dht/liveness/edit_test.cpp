@@ -1,9 +1,8 @@
-// What each edit makes of a range, and whom an inquest asks, with a row for each rule.
+// What each edit makes of a range, with a row for each rule.
 #include "dht/consensus/edit.h"
 
 #include <gtest/gtest.h>
 
-#include "dht/replication/inquests.h"
 #include "tests/dht/liveness/seven.h"
 
 namespace mosaic::dht::testing {
@@ -56,12 +55,6 @@ std::optional<Config> after(const Row& row) {
   return config;
 }
 
-std::string names_of(const std::vector<PeerInfo>& peers) {
-  std::string names;
-  std::ranges::transform(peers, std::back_inserter(names), name_of);
-  return names;
-}
-
 std::string text_of(const Config& config) {
   std::string text = names_of(config.peers(Role::serving)) + "/" + names_of(config.peers(Role::filling)) + "/";
   for (const Member& member : config.members) {
@@ -83,18 +76,6 @@ TEST(Edit, ListsAStandInsDiskUntilThreeServeAgain) {
   EXPECT_TRUE(is_listed_after("-A-B"));
   EXPECT_TRUE(is_listed_after("-A-B+A"));
   EXPECT_FALSE(is_listed_after("-A-B+A!A"));
-}
-
-TEST(Referees, AreOnAThirdMachineOrElseOnTheOneWithMostVotes) {
-  const auto of_a_about_d = [](std::string_view machines) {
-    const Config config = range_of_seven(machines);
-    return names_of(referees_for(config, config.members[0].peer, config.members[3].peer));
-  };
-  EXPECT_EQ(of_a_about_d("1234567"), "BCEFG");
-  EXPECT_EQ(of_a_about_d("1112213"), "G");
-  EXPECT_EQ(of_a_about_d("1112122"), "BCE");
-  EXPECT_EQ(of_a_about_d("1112222"), "EFG");
-  EXPECT_EQ(of_a_about_d("1111111"), "BCEFG");
 }
 
 }  // namespace

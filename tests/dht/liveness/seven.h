@@ -1,6 +1,7 @@
 // The range of the table tests. Its members are named by letters: A to D serve, and E to G are witnesses.
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <string_view>
 
@@ -18,6 +19,12 @@ inline PeerInfo peer_named(char name) {
 }
 
 inline char name_of(const PeerInfo& peer) { return static_cast<char>('A' + static_cast<int>(peer.id) - 1); }
+
+inline std::string names_of(const std::vector<PeerInfo>& peers) {
+  std::string names;
+  std::ranges::transform(peers, std::back_inserter(names), name_of);
+  return names;
+}
 
 // With one character for the machine of each member.
 inline Config range_of_seven(std::string_view machines = "1234567") {
