@@ -176,6 +176,8 @@ struct HubCounters {
   uint64_t shares_saved = 0;
   // Some of their entries had to be written directly.
   uint64_t shares_unsaved = 0;
+  // Their hub was late, so they were also sent to its reserve.
+  uint64_t shares_repeated = 0;
   // That this peer passed on as a hub.
   uint64_t collections = 0;
 };

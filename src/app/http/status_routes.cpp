@@ -225,6 +225,8 @@ void add_network_metrics(Metrics& metrics, search::Node& node) {
   metrics.add("mosaic_hub_shares_saved_total", "Parts of its publishes that a hub saved.", hubs.shares_saved);
   metrics.add("mosaic_hub_shares_unsaved_total", "Parts of which it had to write some or all directly.",
               hubs.shares_unsaved);
+  metrics.add("mosaic_hub_shares_repeated_total", "Parts that it also sent to a reserve, since their hub was late.",
+              hubs.shares_repeated);
   metrics.add("mosaic_hub_collections_total", "That it passed on as a hub.", hubs.collections);
   metrics.add("mosaic_repair_bytes_received_total", "Received to fill ranges.", status.repair_bytes_received);
 

@@ -21,7 +21,12 @@ constexpr uint64_t kCollectionsInASecond = 4;
 // A long way there and back, between two peers.
 constexpr Duration kRoundTrip = 300ms;
 constexpr Duration kLongestCall = 10s;
-constexpr Duration kLongestSilenceInAFlood = 4s;
+// Beyond its usual time, for a hub that has answered: by then a late holder has been suspended, and its fence told.
+constexpr Duration kReserveAfter = 2s;
+// Direct writes meet the same first holders, at many times the messages. So they are the last resort.
+constexpr Duration kDirectAfter = 4s;
+// A hub's queue is met twice.
+constexpr Duration kHarmlessLag = 50ms;
 // A share that a hub declines goes to one that is not on duty for long, chosen among twice as many each time.
 constexpr int kMostHubsAsked = 6;
 constexpr uint64_t kTurnsToAReserve = 1009;
@@ -38,9 +43,9 @@ struct Schedule {
     hold = std::clamp<Duration>(std::min(1500us * static_cast<int64_t>(peers), 90'000'000us / std::lround(root)), 40ms,
                                 1s);
     // If the hub has waited about as long as a first holder would, that need not wait again.
-    haste = 3 * hold >= 2 * flush_gap(context, Haste::patient) ? Haste::crowded : Haste::patient;
+    haste = 3 * hold >= 2 * flush_gap(context, Haste::patient) ? Haste::prompt : Haste::patient;
     usual_time = hold + Writer::usual_time(context, haste, teams / zones);
-    limit = usual_time + kRoundTrip;
+    limit = usual_time + kDirectAfter;
   }
 
   // At most.
@@ -118,7 +123,7 @@ Hubs::Hubs(Context& context, Writer& writer, const Admission& admission)
 Task<WriteResult> Hubs::write(Batch batch, WriteOptions options) {
   const Schedule schedule(context_);
   if (context_.directory.peer_count() < context_.options.hubs_from_peers || writer_.is_hurried() ||
-      (options.deadline < context_.now() + 2 * schedule.limit && !context_.rpc.is_congested())) {
+      (options.deadline < context_.now() + 2 * (schedule.usual_time + kRoundTrip) && !context_.rpc.is_congested())) {
     co_return co_await writer_.write(std::move(batch), std::move(options), {});
   }
   std::map<size_t, Batch> shares;
@@ -157,26 +162,49 @@ std::optional<PeerInfo> Hubs::hub_of(size_t zone, uint64_t reserve) const {
   const uint64_t round = duty / schedule.teams;
   std::vector<PeerInfo> holders = context_.directory.route(key).value_or(Route{}).holders;
   std::erase_if(holders, [this](const PeerInfo& holder) { return context_.directory.is_out(holder.id); });
-  // The first has enough to do with writes.
-  return holders.size() > 1 ? std::optional(holders[1 + (round % (holders.size() - 1))]) : std::nullopt;
+  if (holders.size() <= 1) {
+    return std::nullopt;
+  }
+  // The first has enough to do with writes. Senders that know the next to be slow all turn to the one after it.
+  const std::span others = std::span(holders).subspan(1);
+  std::ranges::rotate(others, others.begin() + static_cast<ptrdiff_t>(round % others.size()));
+  return std::ranges::min(
+      others, {}, [this](const PeerInfo& holder) { return context_.directory.grades().lag_of(holder) > kHarmlessLag; });
 }
 
-Task<std::optional<transport::Reply>> Hubs::ask(PeerInfo hub, std::string request, Time deadline) {
+Task<std::optional<transport::Reply>> Hubs::ask(PeerInfo hub, size_t zone, std::string request, Time deadline) {
   const Schedule schedule(context_);
   const Time now = context_.now();
+  const transport::CallOptions options{
+      .timeout = std::min(kLongestCall, deadline - now), .expected_hold = schedule.usual_time, .tell_busy = true};
   const Promise<std::optional<transport::Reply>> answer(context_.clock());
-  const transport::Rpc::Call call = context_.rpc.start(
-      hub.contact(), method::kHubWrite, std::move(request),
-      {.timeout = std::min(kLongestCall, deadline - now), .expected_hold = schedule.usual_time, .tell_busy = true},
-      [&answer](std::optional<transport::Reply> reply) { answer.set(std::move(reply)); });
-  // The first hubs of a flood are too swamped to say so.
-  const auto may_be_alive = [&] {
+  const transport::Rpc::Call call =
+      context_.rpc.start(hub.contact(), method::kHubWrite, std::move(request), options,
+                         [&answer](std::optional<transport::Reply> reply) { answer.set(std::move(reply)); });
+
+  transport::Rpc::Call second;
+  const auto ask_reserve = [&] {
+    // In a flood all hubs are late, and a second share would only add to it.
     const bool is_flood = context_.rpc.pressure().on_publishes() > 0 || context_.rpc.is_congested();
-    return call.was_heard() || (is_flood && context_.now() < now + kLongestSilenceInAFlood);
+    const std::optional<PeerInfo> reserve = hub_of(zone, 1);
+    if (!is_flood && reserve && reserve != hub && call.request() &&
+        context_.rpc.retries().spend(transport::RetryAccount::Odds::good)) {
+      ++counters_.shares_repeated;
+      second = context_.rpc.start(reserve->contact(), method::kHubWrite, std::string(*call.request()), options,
+                                  [&answer](std::optional<transport::Reply> reply) {
+                                    if (reply && !reply->body.empty()) {
+                                      answer.set(std::move(reply));
+                                    }
+                                  });
+    }
   };
-  // Going round a hub costs many times the messages, so it is worst just when all hubs are late.
-  Patience patience(context_.clock(), context_.rpc, may_be_alive, [&answer] { answer.set(std::nullopt); });
-  patience.set(now, schedule.limit + kRoundTrip + (2 * context_.rpc.congestion()));
+  Timer overdue(context_.clock());
+  overdue.set(now + schedule.usual_time + kRoundTrip, [&] {
+    call.was_heard() ? overdue.set(now + schedule.usual_time + kReserveAfter, ask_reserve) : ask_reserve();
+  });
+  Patience patience(
+      context_.clock(), context_.rpc, [&call] { return call.was_heard(); }, [&answer] { answer.set(std::nullopt); });
+  patience.set(now, schedule.limit + kRoundTrip);
   co_return co_await answer.future();
 }
 
@@ -195,7 +223,7 @@ Task<WriteResult> Hubs::write_share(size_t zone, Batch batch, WriteOptions optio
     wire::HubWrite request;
     request.set_entries(to_wire(batch));
     const std::optional<transport::Reply> reply =
-        co_await ask(*hub, std::exchange(request, {}).SerializeAsString(), options.deadline);
+        co_await ask(*hub, zone, std::exchange(request, {}).SerializeAsString(), options.deadline);
     if (!reply || !outcome.ParseFromString(reply->body)) {
       outcome.Clear();
       break;
@@ -256,7 +284,8 @@ Task<> Hubs::pass_on(std::shared_ptr<Collection> collection) {
   const size_t bytes = collection->entries.bytes().size();
   const Schedule& schedule = collection->schedule;
   // A brief collection waits for company at the holders, or each wrong calendar would cause hundreds of syncs.
-  const Haste haste = 2 * collection->last_arrival >= schedule.hold ? schedule.haste : Haste::patient;
+  const Haste haste =
+      2 * collection->last_arrival >= schedule.hold ? schedule.haste : std::max(schedule.haste, Haste::crowded);
   // A refusal may be meant for another sender's entry, so it only counts as unsaved. Each then hears its own directly.
   const auto on_answer = [collection](Key key, bool is_saved) {
     Collection::UnderKey& under = collection->keys.at(key);

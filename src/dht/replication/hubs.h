@@ -26,7 +26,8 @@ class Hubs {
   // Reserve 0 is the one on duty. Nothing if the route that would name it is not known.
   std::optional<PeerInfo> hub_of(size_t zone, uint64_t reserve) const;
   Task<WriteResult> write_share(size_t zone, Batch batch, WriteOptions options);
-  Task<std::optional<transport::Reply>> ask(PeerInfo hub, std::string request, Time deadline);
+  // If the hub is late, the zone's first reserve is asked too.
+  Task<std::optional<transport::Reply>> ask(PeerInfo hub, size_t zone, std::string request, Time deadline);
 
   Task<wire::WriteReply::Outcome> take(wire::HubWrite request);
   void close();

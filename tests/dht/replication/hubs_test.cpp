@@ -170,18 +170,34 @@ TEST(Hubs, ThatDeclineAreStoodInForByOthers) {
   EXPECT_GT(network.total(&HubCounters::shares_saved), 270);
 }
 
-TEST(Hubs, ThatAreLateAreWaitedForOnlyUnderPressure) {
-  for (const Duration queue : {0ms, 200ms}) {
+TEST(Hubs, ThatWaitForSlowHoldersAreWaitedForAndUnderPressureForLonger) {
+  for (const auto& [sync, queue, gone_round] :
+       {std::tuple(1s, 0ms, 0), std::tuple(5s, 0ms, 1), std::tuple(5s, 200ms, 0)}) {
     HubNetwork network(8);
     for (TestPeer& peer : network.peers) {
-      peer.running->store.sync_time = [] { return 1s; };
+      peer.running->store.sync_time = [sync] { return sync; };
     }
     network.run_with_queue(queue, 3s);
     network.start_write(network.peers[0], network.spread_over_ring(60));
-    network.run_with_queue(queue, 4s);
+    network.run_with_queue(queue, 10s);
     EXPECT_EQ(network.count(saved), 1);
-    EXPECT_EQ(network.total(&HubCounters::shares_unsaved), queue == 0ms ? 1 : 0);
+    EXPECT_EQ(network.total(&HubCounters::shares_unsaved), gone_round);
   }
+}
+
+TEST(Hubs, ThatStallAreStoodInForByOneReserve) {
+  HubNetwork network(100);
+  for (size_t peer = 90; peer < 100; ++peer) {
+    network.peers[peer].running->rpc.serve(method::kHubWrite, [](const transport::Request& /*request*/) {});
+  }
+  for (size_t write = 0; write < 200; ++write) {
+    network.start_write(network.peers[write % 90], network.spread_over_ring(60));
+    network.world.run_for(20ms);
+  }
+  network.finish_writes();
+  EXPECT_EQ(network.count(saved), 200);
+  EXPECT_GT(network.total(&HubCounters::shares_repeated), 10);
+  EXPECT_LT(network.total(&HubCounters::shares_unsaved), network.total(&HubCounters::shares_repeated) / 2);
 }
 
 TEST(Hubs, StopTryingWhenTheSenderHasStoppedWaiting) {
