@@ -1,6 +1,6 @@
 # A range whose first holder has no vote does not suspend a slow disk
 
-**Open.**
+**Fixed** by [inquests](../fences.md), which any holder may hold.
 
 **Found by** the simulator, in seed 4000031 at 32ec7dba. A fixer, a model, traced it.
 
@@ -11,4 +11,4 @@
 **Tried.** With the first holder as a judge in any case, the seed is the same until the third strike. The slow peer is then suspended, and the publish takes 2.2 s.
 That is one condition. It was left out of 0.6.0, since it changes verdicts in every range that moves, and the stress rows and long checks would have had to run again. It is the fix to try first.
 
-**Test.** `Verdict.AFirstHolderWithoutAVoteFindsASlowDisk` expects the failure.
+**Test.** A row of `Verdict.FollowsEachRule`.
