@@ -1,13 +1,30 @@
 # Writes that do not wait for a late holder
 
-This is a design with its model. **It is not built,** and its times and datagrams are estimates.
+A late holder is now suspended within a second, for all its team's ranges at once. [Suspension](../docs/suspension.md) has the protocol as built. Parts of the design [remain](#what-remains).
 
 ## The problem
 
 A publish waits for all four holders of about 290 teams, so among volunteers some holder is always late. With 1% of 480 real peers stopped for 1 to 10 s, publishes took 2.4 s (p99 5.3), and with 2.6% they took 3.8 s (7.2) and 88.5% were saved.
-Each late holder waits out a lease of 3 s, and is then voted out and in again for each of its 8.7 ranges, for about 1,500 datagrams. An overload of 60,160 peers logged 353,000 suspensions.
+Each late holder waited out a lease of 3 s, and was then voted out and in again for each of its 8.7 ranges, for about 1,500 datagrams. An overload of 60,160 peers logged 353,000 suspensions.
 
 Promise 1 stands: every posting is synced in its list on three live peers before the acknowledgement, and an answered lookup has every acknowledged one.
+
+## Result
+
+[`bench/volunteers.py`](../bench/volunteers.py) ran 480 real peers on five cores of a busy host. Each figure is one run. The rule about queues at two machines came after them.
+
+| | publish p50, s | p99, s | % saved | control datagrams in a peer's second |
+| --- | --- | --- | --- | --- |
+| before | 2.39, 2.49 | 7.7, 9.0 | 100, 99.6 | 9.3 |
+| quick epochs alone | 1.84 | 3.8 | 100 | |
+| with the reserve hub and later tuning | 1.41, 1.26 | 3.27, 3.13 | 100, 100 | 8.1, 8.3 |
+| target | 1.5 | 3.5 | 99.9 | 8 |
+| `--scale 2.6`, before | 4.10 | 9.3 | 99.2 | 14.5 |
+| `--scale 2.6`, after | 1.90 | 4.15 | 100 | 10.4 |
+| target | 2.5 | 4 | 99.9 | 8 |
+
+A stall costs 126 datagrams of votes in the simulator, and cost about 1,500. Two in one team cost 530 to 650.
+**It has not run on the starved machines** that [saved a third of the publishes](twenty-four-machines.md). Where a third of the machines have deep queues, the simulator saves no more than before, since nobody is suspended in an overload.
 
 ## The choice: quick epochs behind a fence
 
@@ -21,7 +38,7 @@ Publish p50 and p99 in seconds, from [`late_holders.py`](experiments/late_holder
 
 | design | `volunteers.py` | `--scale 2.6` | 60,000 peers | far apart |
 | --- | --- | --- | --- | --- |
-| today | 2.2, 4.9 | 3.0, 6.2 | 3.2, 5.7 | 4.8, 7.6 |
+| before | 2.2, 4.9 | 3.0, 6.2 | 3.2, 5.7 | 4.8, 7.6 |
 | fences alone | 3.2, 10.1 | 6.1, 12.9 | 6.3, 11.2 | 7.7, 13.2 |
 | fences, any holder leads | 1.2, 4.8 | 1.7, 7.5 | 2.0, 6.6 | 3.6, 8.1 |
 | and a witness stands in | 1.2, 2.6 | 1.5, 3.1 | 1.9, 3.4 | 3.5, 5.2 |
@@ -56,86 +73,38 @@ With all that, fences save at most 0.2 datagrams in a peer's second and 0.1 s.
 
 It saves the same datagrams as one message for all its ranges does. But moving a range becomes a transaction between two teams, `history`, splits, `recover` and every stored seat change, and networks without teams need the old form too.
 
-## The protocol
+## How the build differs from the design
 
-It builds on [juries](juries.md). Names in capitals are rules of `tests/models/suspending.pml`.
-
-### Terms
-
-A **term** is a run of epochs whose voters are the same runs. `Config::term` is its first epoch. Suspending, standing in, returning and promoting all stay within one.
-**Promises, confirmations and juries count by term, not by epoch,** so those epochs interrupt no read. Having accepted a successor stops a juror only if it changes the term.
-
-| where | state | on disk |
+| designed | built | why |
 | --- | --- | --- |
-| configuration | `term`; `promised_until`, the latest end of earlier terms; `fence` and `decided_at`, as for juries | with it |
-| voter, for each holder's admission in a term | the promised end | no; the horizon covers it |
-| holder, for its admission | the latest end that a majority of one term's voters have each stated | no |
-| member | `suspensions`, as today | with it |
+| Terms: runs of epochs with the same voters | Each epoch hands on its told time, its latest end and its fence. | It needs no second numbering. |
+| Ends 350 ms beyond the next beat, and at most 4 s | 450 ms, and at most 3 s | |
+| The first holder skips an edit's first phase. | Both phases run. | One path for all proposers, for 39 datagrams more |
+| One rule: late after a patience of 0.5 s | An inquest, with referees | Nothing else tells a judge's bad line, or an overload, from a late holder. |
+| A stand-in copies after 20 s. | After 12 s among teams, and at once among few | Waiting left a small network with two copies. |
+| Probation doubles from 2 s. | 2, 8, 32 and 64 s, and one step more for a bad line | With 2 s a capped machine flapped, for a p99 of 5.6 s. |
 
-### Ends replace the lease by the clock
+The rules of `tests/models/suspending.pml` are named in the file, each with its counterexample.
 
-- A heartbeat claims ranges by term and admission. A voter that agrees on both states an end, unless it has accepted a successor that drops the holder or changes the term.
-- The holder says how far ahead it wants ends: a beat, plus 350 ms, plus two round trips, plus twice its heartbeats' recent lateness, and at most 4 s. So a holder behind a queue asks for more.
-- **No voter waits for a promise to run out.** It accepts at once, and its vote states the end that it has promised each dropped holder. For a new term it states the latest of all. A restarted voter states the horizon with which it started.
-- A holder that has accepted its own drop answers nothing, and its vote says so. It needs no fence. Nor does one that stopped cleanly, or that was only filling.
-- For any other, the fence rises to the latest end that it can have, and at least to `promised_until`. With a majority of unrestarted votes, that is the end that **a majority may have promised, if each voter that has not answered promised all**. Otherwise it is the latest in any vote.
-- The proposer waits up to one more round trip for the last votes, since they lower the fence. The fence may lie in the future, so it is no longer `decided_at`.
-- A holder answers while it is whole and its end is under 3 s past. The asker judges by its hearing. It may hedge at once if the end is before its own time.
+## What failed on the way
 
-A promise that is sent unasked, as to a listener, can come up to a beat after the holder has stalled. So each holder must **ask** at least one other: the first calls the three, and those call each other in a ring.
-That is still six calls a second for a team. The fence then follows the asked promise, which is worth 0.3 to 0.7 s of the median.
+- **Suspending in an overload made it worse.** With deep queues at a third of the machines, 458 epochs took publishes from 16% to 9%, and searches from 35% to 19%. So queues at two machines stop a verdict.
+- That care [delays some verdicts](bugs/a-capped-holder-beside-two-dead-ones.md) that are needed.
+- A probe that was 64 bytes short of a full datagram passed a line that lost the batches.
+- A new first holder made the witnesses survey the team, for 510 datagrams.
 
-| rule | without it |
+## What remains
+
+| part | expected gain |
 | --- | --- |
-| SAVES_AWAIT_THE_FENCE | The write is acknowledged while hearings still pass the suspended holder's end. |
-| FENCE_IS_KEPT | No write comes in the epoch of the drop, and the next epoch saves one at once. |
-| SILENT_MAY_HAVE_PROMISED | One voter of the drop promised, and so did one that took no part. |
-| PROMISES_OUTLAST_EPOCHS | Voters forget their promises at an epoch that keeps the holder, and then drop it. |
-| DROPPERS_PROMISE_NOTHING | A voter promises after its vote. |
-| PROMISES_NAME_THE_ADMISSION | The holder has been suspended and taken back as a filler. It knows of neither, and takes a filler's promise. |
-| ENDS_OF_ONE_TERM, TERMS_HAND_ON_THEIR_ENDS | A restarted voter is renamed, and its promise is lost. |
-| VOTING_FOR_ITS_DROP_RESIGNS | The holder votes, is given no fence, and answers on. |
-| RETURNERS_FILL_FIRST | It catches up, misses one more write, and serves. |
-| SAVED_IN_ONE_EPOCH | The old first holder's write is completed after a new one has begun to judge without it. |
+| Pulls in place of trials: a suspended holder pulls and syncs the recent batches each second, and is taken back once those are on time. | `replication/trials.*`, 110 lines. `dht` has grown by about 200 lines, and was to shrink. |
+| A writer sends an overdue parcel itself to the next holder. Today it sends an inquiry. | 0.3 s of the median |
+| The first holder forwards a round again in the new epoch. It must not count the old epoch's syncs. | A writer's retry |
+| A forward and its reply are that pair's heartbeat. | 1.5 control datagrams under load |
+| Four hubs in a zone that close together | See [datagrams](#datagrams). The hubs' hold of a second also rules out a calm p99 of 1 s. |
+| Edits for a third suspension, which is still voted on for each range | |
 
-### One message for a team
-
-Each range keeps its own Paxos. A proposal may now carry an **edit** and a list of ranges with their epochs, in place of two configurations of about 600 bytes for each.
-The edits are: suspend a run, with or without a stand-in; take it back as a filler; and promote it. Applying one is a pure function of the configuration.
-A voter applies it to each listed range that it has in that epoch, **syncs once**, and answers for each. The announcement has the same form, with the times. A member that is behind is taught as today.
-
-An edit needs no survey. The first holder also skips the first phase, once in each epoch, with a ballot below all others. Both count only unrestarted voters. If those are no majority, today's path runs.
-
-### Who is late
-
-There is one rule. **A holder is late if something has waited for it for the patience,** which is 0.5 s, or four times what the other holders took if that is longer. Nothing is proposed unless a write is waiting.
-
-| late | who acts | edit |
-| --- | --- | --- |
-| another holder has left a batch or a heartbeat unanswered, and no detour reaches it | the first holder | Suspend it. |
-| the first holder's own sync | the first holder | Suspend itself. |
-| the first holder has left a parcel unanswered | the next serving holder, or the one after it a patience later | Suspend it. |
-| a second holder of the team | the same | Suspend it, and let the quickest witness stand in. |
-| three or more | nobody, until they are silent for as long as today | |
-
-- A **stand-in** is a filling holder that waits 20 s before it copies anything. It stores and syncs new writes in their lists, so it is one of the three, and `history` lists it. It becomes a witness again when three serve. The floor of two machines applies to it. A witness that has a stale copy to erase is not chosen, or the erasing would take acknowledged writes.
-- A writer whose parcel is overdue sends **the parcel itself** to the range's next holder, in place of today's inquiry. That holder passes it to whoever leads, now or after its own proposal.
-- The first holder forwards a round again in the new epoch, unless it is `only_in_epoch`. It must not count the old epoch's syncs: the returner's catch-up goes by the epoch of a batch.
-- A sender whose **hub** has not answered a patience after its usual time sends the share to the zone's one reserve, which collects for a quarter of the hold. A hub that is itself waiting says so by then.
-- Routes do not change, and nothing is gossiped. So a first holder **gets its place back** when it is promoted. Otherwise over a quarter of all routes would name the wrong one, at 1% stalled and 3 minutes until gossip.
-
-The account pays for each proposal, second parcel and second share. A team may suspend three times at once, and then once in 30 s. Beyond that its writes wait.
-
-### Coming back
-
-A suspended holder pulls the recent batches from a serving one, deletions first, and syncs them. It does so again each second. Once the pulls have each ended within the patience for 2 s, it asks the first holder to take it back.
-That time doubles with each of its `suspensions`, up to 64 s. So catching up is its trial, and tries its line, its datagrams' size and its disk.
-One edit makes it a filler, it pulls the rest, and another promotes it. If the recent batches do not reach back, it compares its copy. One that stays out is replaced as today.
-
-### Crashes and old disks
-
-Nothing changes here, which is the design's main merit. A write is still saved at **every holder of one epoch**, and those are at least three.
-`filling.pml` already has suspensions, returns, fillers that never fill, restarts and old disks. It assumes only that a dropped holder answers nothing that matters, and `suspending.pml` now shows that in place of `leases.pml`.
+Not run: thousands of wide seeds (about a hundred passed for each landing), `starved.py`, `uneven.py`, and more than 480 real peers.
 
 ## The places that assume that every holder has a write
 
@@ -155,16 +124,15 @@ All holders of `e` stored it while they were in `e`. A later server was one of t
 
 The retirement that follows a copy is safe too. The copy was saved only after the successor's fence was told, and the lookup's hearing began after it knew of the retirement.
 
-**Two things must change.**
+## Wider epochs
 
-1. `Dht::is_current` trusts the lease by the clock, which goes. Its six callers, in `recovery_repair.cpp`, `repair_jobs.cpp`, `backup_reader.cpp` and `deputy.cpp`, must `confirm` instead.
-2. **Epochs need more bits.** An era has 65,536 epochs, and a range that reaches the next counts as rebuilt by `recover`. At 1% stalled a team has three epochs in 137 s, so that takes **35 days**. By the same arithmetic today's suspensions take about 45.
-   Give the epoch 32 bits of a version and the ticket 32, and multiply each stored epoch by 256. Versions and eras keep their values, and an era then lasts 24 years.
-   A founding must start at epoch 256, since `version_without_record` and a borrowed rank use the low 40 bits.
+An era had 65,536 epochs, and a range that reached the next counted as rebuilt by `recover`. At 1% stalled that would have taken 35 days.
+The epoch now has 32 bits of a version, and a stored epoch `e` became `256e + 255`. Versions and eras keep their order, and an era lasts 24 years.
+A founding starts at epoch 256, since `version_without_record` and a borrowed rank use the low 40 bits.
 
 ## Datagrams
 
-Calculated for 60,000 peers, 2,000 publishes and 100 removals a second, postings of 101 bytes and datagrams of 1,400.
+These are the design's estimates, for 60,000 peers, 2,000 publishes and 100 removals a second, postings of 101 bytes and datagrams of 1,400.
 
 | a late holder | datagrams | syncs |
 | --- | --- | --- |
@@ -194,34 +162,9 @@ Calculated for 60,000 peers, 2,000 publishes and 100 removals a second, postings
 Gathering once saves time, but **costs datagrams unless the hubs hold for a whole second**, and then a zone needs four hubs that close together, which the shared time allows.
 A forward and its reply can also be that pair's heartbeat, which takes 1.5 off the control plane under load. Both rows together are then 12.8, against 12.
 
-## Build order
-
-Juries come first, with records on hearings or confirmations. Each step can land alone.
-
-| step | files | gains |
-| --- | --- | --- |
-| 1. Wider epochs, with the migration | `entry.h`, `era.h`, `replicas.cpp`, `route_table.cpp` | no false era |
-| 2. Terms; `confirm` for `is_current` | `config.*`, `replica.*`, `leases.cpp`, `confirmer.cpp`, the juror | epochs interrupt no read |
-| 3. No waiting for promises; short ends; the ring of calls | `acceptor.cpp`, `proposer.cpp`, `replica.*`, `leases.cpp` | most of the time: see "ends of 3 s" |
-| 4. Edits | a new `consensus/edit.*`, `acceptor.cpp`, `proposer.cpp`, `replicas.cpp` | 1,500 datagrams to 100 |
-| 5. The one rule, and pulls | `replicator.cpp`, `filler.cpp`, `plan.cpp`, `situation.cpp` | the deletions below |
-| 6. Stand-ins | `edit.*`, `filler.cpp` | the p99, from 7 s and more |
-| 7. Parcels to the next holder; the reserve hub | `detours.cpp`, `writer.cpp`, `hubs.cpp` | 0.3 s and 0.4 s of the median |
-
-Step 3 must not land without step 4 among teams, or suspensions come sooner at today's price.
-
-| deleted | lines |
-| --- | --- |
-| `consensus/resignations.*` | 124 |
-| `replication/trials.*` | 110 |
-| `liveness/probes.*`, with `Race`, but for seeking a witness | about 250 |
-| strikes and the panel, in `liveness/verdict.*`, `neighbours.*` and `leases.cpp` | about 400 |
-| `withhold_leases`, `wait_ms`, promises by the clock and listeners' stamps, in `replica.*`, `acceptor.cpp`, `proposer.cpp` and `leases.cpp` | about 120 |
-| the slowness block of `timing.h`, the slow flag, methods 14 and 16, and `leases.pml` | |
-
-About 450 lines are new.
-
 ## The model
+
+These sizes were checked for the design, which had terms. The suite checks the built form at smaller ones.
 
 | size | states |
 | --- | --- |
@@ -233,12 +176,6 @@ About 450 lines are new.
 | 5 peers, 3 copies, 2 epochs, no restart | 50,161,343 |
 
 It leaves out seven voters, splits, a voter's replacement by another peer (`dating.pml` has that), rival proposals, and all that only costs time: the patience, the account and hubs.
-
-## Doubts
-
-- **Short ends are the risk.** A holder whose heartbeat is 350 ms late has its answers rejected until the next. The first spike on a quiet line does that, before the holder asks for more. Try it on `starved.py` at step 3.
-- The patience may suspend too often on machines whose hosts steal half their time. The account bounds that, and a patience of 1 s costs 0.3 to 0.5 s of the median.
-- A first holder on a bad line may suspend two good holders before its own parcels are late. That costs time, and stops at the account.
 
 ## Also rejected
 

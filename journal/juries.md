@@ -1,5 +1,7 @@
 # Juries: reads that are current whichever clocks stop
 
+[Quick suspensions](fences.md) have since replaced `decided_at`: each epoch hands on its told time, its latest end and its fence.
+
 ## The problem
 
 A holder answers under a lease, and a frozen machine's clock stands still, so it can believe in a lease that ended long ago.
@@ -186,7 +188,7 @@ Each assumes what the others show, as [the earlier ones](models.md) do.
 | `juries` | 3 voters and a newcomer, 1 old disk at a time | 496,240 |
 | | 4 voters | 5,970,788 |
 | | 3 voters, and two changes of them | 60,379,438 |
-| | 3 voters, and an epoch within their [term](fences.md#terms) first | 5,359,953 |
+| | 3 voters, and an epoch that keeps them first | 5,359,953 |
 | `dating` | 3 voters and a newcomer, 1 old disk at a time, two epochs | 1,298,822 |
 | | 5 voters, 2 old disks | 95,694,798 |
 | `hearing` | 2 panels of 2 juries, 1 recovery | 1,986,948 |

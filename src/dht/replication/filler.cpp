@@ -121,9 +121,10 @@ Task<> Filler::fill(Range range, Epoch admitted) {
   Epoch disks_read_in = 0;
   int tries = 0;
   while (const Replica* replica = filling(range, admitted)) {
-    const bool awaits_returner =
-        replica->me()->stands_in && replica->config().count(Role::serving) > 1 &&
-        context_.now() < replica->known_since(*replica->place()) + context_.neighbours.scaled(kStandInWaits);
+    const bool awaits_returner = replica->me()->stands_in && replica->config().count(Role::serving) > 1 &&
+                                 context_.now() < replica->known_since(*replica->place()) +
+                                                      context_.neighbours.scaled(kStandInWaits) +
+                                                      context_.neighbours.excuse();
     if (replica->is_leftover() || awaits_returner) {
       co_await Sleep(context_.clock(), kFirstRetryPause);
       continue;

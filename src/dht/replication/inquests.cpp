@@ -11,9 +11,10 @@
 namespace mosaic::dht {
 namespace {
 
-// These two are beyond two round trips. Most suspects echo within the first, and then nobody else is asked.
+// These three are beyond two round trips. Most suspects echo within the first, and then nobody else is asked.
 constexpr Duration kHeadStart = 50ms;
 constexpr Duration kPatienceWithSilence = 250ms;
+constexpr Duration kSignOfQueue = 100ms;
 constexpr Duration kUntimedRoundTrip = 100ms;
 constexpr Duration kTurn = 200ms;
 constexpr Duration kPause = 500ms;
@@ -149,7 +150,24 @@ Task<Inquests::Finding> Inquests::examine(Config config, PeerInfo suspect, bool 
       open(other, true);
     }
   }
-  co_return opinions.finding();
+  const Duration queued = kSignOfQueue + round_trips;
+  const bool has_queue = context_.neighbours[suspect.incarnation].recent_round_trip(context_.now()) > queued;
+  // One machine's queue is a bad line.
+  const bool may_be_overload =
+      context_.has_teams() && (has_queue || !opinions.missing().empty()) && machines_further_than(queued) > 1;
+  co_return may_be_overload&& opinions.finding() == Finding::late ? Finding::nothing : opinions.finding();
+}
+
+size_t Inquests::machines_further_than(Duration round_trip) const {
+  std::set<uint32_t> machines;
+  for (const Replica& replica : replicas_.all() | std::views::values) {
+    for (const Member& member : replica.config().members) {
+      if (context_.neighbours[member.peer.incarnation].recent_round_trip(context_.now()) > round_trip) {
+        machines.insert(member.peer.machine);
+      }
+    }
+  }
+  return machines.size();
 }
 
 std::map<Incarnation, Duration> Inquests::guess_paths(const std::vector<PeerInfo>& referees,

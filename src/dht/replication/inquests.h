@@ -31,6 +31,7 @@ class Inquests {
   Task<> open_after(Incarnation suspect, Duration wait);
   Task<> hold(Config config, PeerInfo suspect, bool is_silent);
   Task<Finding> examine(Config config, PeerInfo suspect, bool is_silent);
+  size_t machines_further_than(Duration round_trip) const;
   std::map<Incarnation, Duration> guess_paths(const std::vector<PeerInfo>& referees, const PeerInfo& suspect) const;
   // `on_echo` runs only if that very run answers.
   transport::Rpc::Call probe(const PeerInfo& peer, wire::Probe question, OnEcho on_echo);
