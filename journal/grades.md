@@ -77,7 +77,7 @@ The oracle had a p99 of 93 ms beside stopped peers, where grades had 95. Only mo
 The only quick holder of a team gets all its reads, so the busiest peer serves 4 to 5 times the mean, where it served 2.5. `GradesTest.DoNotBuryTheOnlyQuickHolderOfABusyTeam` offers a team one and a half times what that holder manages.
 It grades itself, and settles at 93% of its capacity with a queue of under 15 ms, since each asker scales a grade at random. Its first 3 s are a storm of hedges, with and without grades.
 
-## Three more changes, from the stress rows
+## More changes, from the stress rows
 
 Each is over the calm, in seeds 1, 2 and 3, and adds to those above it. The tables above predate them.
 
@@ -91,6 +91,8 @@ Each is over the calm, in seeds 1, 2 and 3, and adds to those above it. The tabl
 
 The seeds differ more than the first change moves the datagrams, so it shows no more than a narrower spread there. The second ended the hedges 5 s after the fault began, not 14, but those 5 s make the p99.
 We take the rest to have been the patience of an asker that seldom searches, which stays near its first guess of two round trips.
+
+On a later build the first row missed again, at 1.23 in seed 1. A message that has partly got through now waits three times as long for its hedge, which gave 0.96 and 1.02 in seeds 1 and 2.
 
 ## What it costs in a flood
 

@@ -26,6 +26,7 @@ constexpr int kQueuesBeforeHedge = 4;
 constexpr int kOwnLagsBeforeHedge = 2;
 // More records in one reply take longer than the lookups did.
 constexpr uint32_t kFewReads = 2;
+constexpr int kPatiencesToMend = 3;
 // A peer that is wrongly listed as gone denies it sooner.
 constexpr Duration kSurelyGoneAfter = 5s;
 constexpr Duration kLateInAFlood = 700ms;
@@ -33,6 +34,8 @@ constexpr size_t kMaxRequestBytes = size_t{64} * 1024;
 constexpr size_t kQuestionHeaderBytes = 11;
 // Room for a search's first round, since growing to it would allocate and copy eight times.
 constexpr size_t kUsualReads = 128;
+
+bool has_been_heard(const transport::Rpc::Call* call) { return call != nullptr && call->was_heard(); }
 
 }  // namespace
 
@@ -223,7 +226,7 @@ void ReadRun::on_timer() {
 // Records are often asked for just before a volley shows how long a reply takes, or a lookup proves late.
 void ReadRun::hasten_lone_messages() {
   for (Attempt& attempt : attempts_) {
-    if (attempt.holder && attempt.due != Time::max()) {
+    if (attempt.holder && attempt.due != Time::max() && !has_been_heard(attempt.call)) {
       attempt.due = std::min(attempt.due, attempt.sent + patience_for(attempt));
     }
   }
@@ -231,6 +234,13 @@ void ReadRun::hasten_lone_messages() {
 
 void ReadRun::move_on(uint32_t index) {
   Attempt& attempt = attempts_[index];
+  // A long message that has partly got through is sooner mended than sent anew.
+  if (!attempt.volley && attempt.holder && has_been_heard(attempt.call)) {
+    attempt.due = attempt.sent + (kPatiencesToMend * context_.patience(*attempt.holder));
+    if (attempt.due > context_.clock.now()) {
+      return;
+    }
+  }
   if (attempt.volley && volleys_[*attempt.volley].is_mostly_answered() && on_late_ && context_.can_afford_haste()) {
     std::exchange(on_late_, nullptr)();
   }
