@@ -398,7 +398,8 @@ Reply Api::dispatch(HttpRequest request, double client_share, bool* settles_try)
       .shown = request.is_public ? site_.shown_in_public : search::ListingFilter(),
       .time_limit = route.time_limit,
       .proof = std::move(request.proof),
-      .client_share = client_share};
+      .client_share = client_share,
+      .charge = [this, client = request.client_name()](uint32_t cost) { clients_.count(client, cost); }};
   if (const std::string_view text = *match_path(route, request.path); !text.empty()) {
     const std::optional<search::ImageId> id = search::ImageId::parse(text);
     if (!id) {

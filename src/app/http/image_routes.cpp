@@ -311,6 +311,7 @@ Reply search_images(Call call) {
   if (!answer) {
     co_return answer.failure();
   }
+  call.charge(answer->further_cost);
   Json described = with_paging(describe(*answer), paging);
   if (wants_profiles) {
     described["profiles"] = co_await profiles_of(publishers_in(*answer), &call.site, deadline);
@@ -336,6 +337,7 @@ Reply find_copies(Call call) {
   if (!answer) {
     co_return answer.failure();
   }
+  call.charge(answer->further_cost);
   bool is_partial = answer->partial() || answer->results.size() == search::kMaxResults;
   Json results = Json::array();
   for (search::SearchResult& result : answer->results) {

@@ -65,6 +65,8 @@ struct Call {
   std::shared_ptr<dht::ReadProof> proof;
   // See dht::Admission.
   double client_share = 1;
+  // Counts so many further searches against the client.
+  std::function<void(uint32_t)> charge;
 
   Time deadline() const { return site.runtime.clock.now() + time_limit; }
   search::WriteLimit write_limit() const { return {deadline(), is_awaited, client_share}; }

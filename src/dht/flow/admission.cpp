@@ -68,7 +68,7 @@ bool Admission::fills_upload(size_t requests, uint64_t bytes_per_second_each) co
 
 bool Admission::has_room_for_search(double client_share) const {
   return is_within(kMaxSearches, searches_, client_share) &&
-         std::max(rpc_.congestion(), rpc_.queue_delay()) * part_of(searches_, client_share) < kQueueForOneSearch;
+         queue() * part_of(searches_, client_share) < kQueueForOneSearch;
 }
 
 Task<Ticket> Admission::admit_search(Time deadline, double client_share) {

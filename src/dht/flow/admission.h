@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 
@@ -34,12 +35,17 @@ class Admission {
   Task<Ticket> admit_search(Time deadline = Time::max(), double client_share = 1);
   // For the part of an admitted search that follows its reads.
   Ticket count_ending_search() { return Ticket::counted_in(searches_); }
+  // For a search that has read as much as a further one does. It is never refused.
+  Ticket count_further_search() { return Ticket::counted_in(searches_); }
   // It may wait a few seconds for queues to shorten, so that a bulk publisher is slowed down and not sent errors.
   Task<Ticket> admit_write(Time deadline, double client_share = 1);
   // A removal may be urgent, so no queue refuses it. Beside others it waits as a publish does.
   Task<Ticket> admit_removal(Time deadline, double client_share = 1);
   // Whether background work is slow on purpose, as it is for a while after an overload.
   bool holds_background_back() const;
+  // The longest that a search waits just now, here or at many other peers.
+  Duration queue() const { return std::max(rpc_.congestion(), rpc_.queue_delay()); }
+  size_t peer_count() const { return rpc_.pressure().peer_count(); }
   // Takes on only as many requests at once as the link can send in time. Zero is no limit.
   void limit_upload(uint64_t bytes_per_second) { upload_bytes_per_second_ = bytes_per_second; }
   uint64_t upload_limit() const { return upload_bytes_per_second_; }

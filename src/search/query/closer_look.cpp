@@ -56,6 +56,7 @@ void add_view(const vision::View& view, Outcome<SearchAnswer> found, SearchAnswe
   answer.words.pruned += found->words.pruned;
   answer.words.failed += found->words.failed;
   answer.unverified += found->unverified;
+  answer.further_cost += found->further_cost;
   place(found->results, view.features.area);
   for (SearchResult& result : found->results) {
     if (counts(result, view.kind)) {

@@ -113,6 +113,8 @@ struct SearchAnswer {
   uint32_t unverified = 0;
   // The picture itself, and the views of it that were searched by. The counts above are their sums.
   uint32_t views = 1;
+  // It has read as much as so many ordinary searches more.
+  uint32_t further_cost = 0;
 
   double coverage() const { return static_cast<double>(words.answered) / (words.answered + words.failed); }
   bool partial() const { return words.failed > 0 || unverified > 0; }

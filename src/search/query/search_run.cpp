@@ -19,6 +19,10 @@ constexpr int kRoundSharePercent = 70;
 // Of a record with the query, for a few hundred descriptors each.
 constexpr Duration kComparisonTime = 100us;
 constexpr float kLeastChanceOfRoll = 0.15F;
+// Few ordinary searches read more.
+constexpr size_t kBytesOfASearch = size_t{128} * 1024;
+// So that no one search shuts the door.
+constexpr size_t kMostFurtherTickets = 16;
 // So many records of pictures fit one message.
 constexpr size_t kRecordsInReply = 12;
 // After so many, the further images that the filter leaves out are taken for more of the same, and not compared.
@@ -26,10 +30,11 @@ constexpr size_t kExcludedBeforeSieving = 4;
 
 }  // namespace
 
-SearchRun::SearchRun(Runtime& runtime, dht::Reads& reads, index::Index& index, PreparedQuery query,
+SearchRun::SearchRun(Runtime& runtime, dht::Admission& admission, dht::Reads& reads, index::Index& index, PreparedQuery query,
                      const SearchOptions& options, dht::ReadProof* proof)
     : clock_(runtime.clock),
       spare_cores_(runtime.spare_cores),
+      admission_(admission),
       reads_(reads),
       proof_(proof),
       index_(index),
@@ -273,6 +278,10 @@ dht::ReadSession& SearchRun::session_for_record() {
 }
 
 void SearchRun::on_read(uint64_t tag, std::optional<std::string_view> answer) {
+  bytes_read_ += answer.value_or("").size();
+  if (further_tickets_.size() < std::min(bytes_read_ / kBytesOfASearch, kMostFurtherTickets)) {
+    further_tickets_.push_back(admission_.count_further_search());
+  }
   if (index::Lookups::owns(tag)) {
     flight_->lookups.on_read(tag, answer);
   } else {
@@ -370,7 +379,7 @@ Standing SearchRun::take_verdict(Verdicts::Compared compared) {
 }
 
 Outcome<SearchAnswer> SearchRun::conclude(bool has_calls_left) {
-  SearchAnswer answer;
+  SearchAnswer answer{.further_cost = static_cast<uint32_t>(bytes_read_ / kBytesOfASearch)};
   answer.words.failed = static_cast<uint32_t>(std::ranges::count_if(asked_, &Asked::failed));
   answer.words.answered = static_cast<uint32_t>(asked_.size()) - answer.words.failed;
   answer.words.pruned = static_cast<uint32_t>(query_.body.codes.size() - asked_.size());

@@ -16,6 +16,7 @@
 #include <string_view>
 #include <vector>
 
+#include "dht/flow/admission.h"
 #include "dht/reads/reads.h"
 #include "index/index.h"
 #include "index/postings/lookups.h"
@@ -41,7 +42,7 @@ struct Leftovers {
 
 class SearchRun {
  public:
-  SearchRun(Runtime& runtime, dht::Reads& reads, index::Index& index, PreparedQuery query, const SearchOptions& options,
+  SearchRun(Runtime& runtime, dht::Admission& admission, dht::Reads& reads, index::Index& index, PreparedQuery query, const SearchOptions& options,
             dht::ReadProof* proof);
 
   // Call it once.
@@ -127,6 +128,7 @@ class SearchRun {
 
   Clock& clock_;
   SpareCores& spare_cores_;
+  dht::Admission& admission_;
   dht::Reads& reads_;
   // Null if the reads are to be confirmed.
   dht::ReadProof* const proof_;
@@ -150,6 +152,9 @@ class SearchRun {
   std::map<dht::Key, dht::Version> cleaned_at_;
   // Those that were compared with the query, and would have been results but for their listings.
   size_t excluded_matches_ = 0;
+  size_t bytes_read_ = 0;
+  // At the door it counts as several searches once it has read as much.
+  std::vector<dht::Ticket> further_tickets_;
   // By the tag of their read.
   std::vector<dht::Key> records_read_;
   // Their flight ended before the search's time did.

@@ -224,7 +224,7 @@ Task<Outcome<SearchAnswer>> Searcher::search_one(std::variant<vision::Features, 
   pack_by_team(prepared->plan, [&routes = directory_.routes()](index::Word word) { return team_of(word, routes); });
   attempt->options.stopwatch.note("planned");
 
-  SearchRun run(runtime_, reads_, index_, std::move(*prepared), options, attempt->proof);
+  SearchRun run(runtime_, admission_, reads_, index_, std::move(*prepared), options, attempt->proof);
   Outcome<SearchAnswer> answer = co_await run.answer(deadline);
   candidates_read_ += run.records_read() - 1;
   std::ranges::move(run.leftovers(), std::back_inserter(attempt->leftovers));

@@ -21,7 +21,6 @@ namespace {
 constexpr Duration kTick = 2s;
 // Long enough for a live coordinator to finish, and for its mark to arrive.
 constexpr Duration kPublishGrace = 2 * Publisher::kTimeLimit;
-constexpr Duration kRemovalGrace = 1s;
 // The first holder usually knows the record too, and gets this long to finish it before another holder sends it.
 constexpr Duration kHeadStart = 10s;
 // A visit fails only if this peer's part in the range has changed, or is about to.
@@ -85,16 +84,17 @@ std::optional<Duration> grace_if_untidy(storage::DiskStore& store, ImageId id) {
   }
   // A removed listing leaves the catalogue at once, even if the image has others.
   const bool may_be_publishing = record.has_live_listing() && std::ranges::all_of(unsettled, &StoredListing::live);
-  return may_be_publishing ? kPublishGrace : kRemovalGrace;
+  return may_be_publishing ? kPublishGrace : Cleanups::kGrace;
 }
 
 }  // namespace
 
 Finisher::Finisher(Runtime& runtime, dht::Dht& dht, storage::DiskStore& store, index::Index& index)
-    : runtime_(runtime), dht_(dht), store_(store), index_(index), pace_(kFewestWorkers) {
+    : runtime_(runtime), dht_(dht), store_(store), index_(index), pace_(kFewestWorkers),
+ cleanups_(runtime, dht.admission(), std::bind_front(&Finisher::begin_cleanup, this)) {
   dht.add_write_guard([this](const dht::Entry& entry) { return guard(entry); });
-  dht.set_write_reporter([&store](const dht::Entry& entry) {
-    return entry.name.starts_with(layout::kProbeKind) ? receipt_for_probe(store, entry) : receipt_for(store, entry);
+  dht.set_write_reporter([this](const dht::Entry& entry) {
+    return entry.name.starts_with(layout::kProbeKind) ? receipt_for_probe(store_, entry) : receipt_for(store_, entry, cleanups_);
   });
   watcher_.spawn(watch_ranges());
 }
@@ -119,7 +119,12 @@ std::optional<std::string> Finisher::guard(const dht::Entry& entry) {
   // Another holder may send a summary without its listing.
   if (is_statement || entry.name.starts_with(layout::kSummaryKind) || entry.name.starts_with(layout::kFenceKind)) {
     if (const std::optional<layout::ParsedName> name = layout::parse_name(entry)) {
-      check_later(name->id, is_statement && is_tombstone(entry) ? kRemovalGrace : kPublishGrace);
+      const bool is_removal = is_statement && is_tombstone(entry);
+      if (is_removal && name->publisher && cleanups_.size() < kMaxQueued) {
+        cleanups_.add(name->id, *name->publisher);
+      } else {
+        check_later(name->id, is_removal ? Cleanups::kGrace : kPublishGrace);
+      }
     }
   }
   return std::nullopt;
@@ -143,10 +148,30 @@ size_t Finisher::workers_allowed() const {
 void Finisher::adjust_pace() {
   const Time now = runtime_.clock.now();
   held_back_at_ = dht_.admission().holds_background_back() ? now : held_back_at_;
-  const bool is_behind = !queue_.empty() && queue_.begin()->first + kTick <= now;
+  const bool is_behind = (!queue_.empty() && queue_.begin()->first + kTick <= now) || cleanups_.lateness() >= kTick;
   const bool are_quick =
       std::ranges::all_of(visits_, [&](const auto& visit) { return now - visit.second.began < kTick / 2; });
   pace_ = is_behind && are_quick ? std::min(2 * pace_, kMostWorkers) : std::max(pace_ / 2, kFewestWorkers);
+}
+
+bool Finisher::begin_cleanup(ImageId id) {
+  const bool is_held_back = dht_.admission().holds_background_back();
+  if (is_held_back ? urgent_cleanup_.has_value() : workers_.size() >= workers_allowed()) {
+    return false;
+  }
+  if (is_held_back && !visits_.contains(id)) {
+    errands_.spawn(clean_up_urgently(id));
+  } else {
+    check_later(id, 0s);
+    start_workers();
+  }
+  return true;
+}
+
+Task<> Finisher::clean_up_urgently(ImageId id) {
+  urgent_cleanup_ = id;
+  co_await visit(id);
+  urgent_cleanup_.reset();
 }
 
 void Finisher::check_later(ImageId id, Duration wait) {
@@ -352,7 +377,9 @@ Task<bool> Finisher::delete_image(StoredRecord record) {
   if (!co_await dht_.write_as_first_holder(fence)) {
     co_return false;
   }
-  if (!codes.empty() && !co_await index_.erase(id.key, version, codes, filing, while_leading(id.key))) {
+  dht::WriteOptions options = while_leading(id.key);
+  options.through_hubs = !options.urgent;
+  if (!codes.empty() && !co_await index_.erase(id.key, version, codes, filing, std::move(options))) {
     co_return false;
   }
   if (!codes.empty() && !co_await restore_others_postings(id)) {
@@ -523,7 +550,7 @@ dht::Era Finisher::era_at(dht::Key key) const {
 }
 
 dht::WriteOptions Finisher::while_leading(dht::Key key) const {
-  return {.background = true, .is_wanted = [this, key] { return dht_.leads(key).has_value(); }};
+  return {.background = true, .urgent = urgent_cleanup_ && urgent_cleanup_->key == key, .is_wanted = [this, key] { return dht_.leads(key).has_value(); }};
 }
 
 }  // namespace mosaic::search

@@ -9,6 +9,7 @@
 
 #include "dht/dht.h"
 #include "index/index.h"
+#include "search/records/cleanups.h"
 #include "search/records/stored_record.h"
 
 namespace mosaic::search {
@@ -25,7 +26,7 @@ class Finisher {
   // Registers the records' write guard.
   Finisher(Runtime& runtime, dht::Dht& dht, storage::DiskStore& store, index::Index& index);
 
-  size_t backlog() const { return due_.size() + workers_.size() + errands_.size(); }
+  size_t backlog() const { return due_.size() + cleanups_.size() + workers_.size() + errands_.size(); }
   // Visits the record at once, or after the visit that is under way. True if this peer led it to the end of the visit,
   // which goes on even if nobody waits for it.
   Future<bool> finish(ImageId id);
@@ -44,6 +45,8 @@ class Finisher {
   size_t debt(Duration stuck_for) const;
   size_t workers_allowed() const;
   void adjust_pace();
+  bool begin_cleanup(ImageId id);
+  Task<> clean_up_urgently(ImageId id);
   void check_later(ImageId id, Duration wait);
   Task<> watch_ranges();
   void start_workers();
@@ -85,6 +88,9 @@ class Finisher {
   std::set<std::pair<dht::Incarnation, uint64_t>> sent_;
   // Set when a record did not fit the queue, so that only a sweep can find it.
   bool overflowed_ = false;
+  // While background work is held back, one clean-up at a time passes it.
+  std::optional<ImageId> urgent_cleanup_;
+  Cleanups cleanups_;
   TaskScope workers_;
   TaskScope errands_;
   TaskScope watcher_;

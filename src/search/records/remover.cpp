@@ -21,6 +21,7 @@ using Status = dht::WriteResult::Status;
 constexpr size_t kImagesAtOnce = 256;
 // Several times what a publisher can have on one image. So many still fit a tombstone.
 constexpr size_t kMostNamesRead = 8192;
+constexpr Duration kLongestPause = 3s;
 constexpr size_t kMissesForRightOfWay = 2;
 
 Reading reading_of(const OwnState& own, const std::optional<std::string>& name) {
@@ -46,7 +47,18 @@ Task<Outcome<Removal>> Remover::remove(Target target, WriteLimit limit) {
   if (!ticket) {
     co_return refusal(ticket);
   }
-  co_return co_await remove_from(std::move(target), std::move(limit));
+  const bool is_replacement = target.only_at.has_value();
+  Outcome<Removal> removal = co_await remove_from(std::move(target), limit);
+  if (removal && !is_replacement) {
+    co_await pause(removal->pause, limit.deadline);
+  }
+  co_return removal;
+}
+
+Task<> Remover::pause(Duration asked, Time deadline) {
+  if (asked > 0s) {
+    co_await Sleep(clock_, std::min({asked, kLongestPause, (deadline - clock_.now()) / 2}));
+  }
 }
 
 Task<Outcome<Removal>> Remover::remove_named(std::string name, WriteLimit limit) {
@@ -105,7 +117,9 @@ Task<Outcome<Removal>> Remover::remove_named(std::string name, WriteLimit limit)
     total.removed += removal.removed;
     total.other_listings += removal.other_listings;
     total.has_uncounted_listings |= removal.has_uncounted_listings;
+    total.pause = std::max(total.pause, removal.pause);
   }
+  co_await pause(total.pause, limit.deadline);
   co_return total;
 }
 
@@ -147,8 +161,9 @@ Task<std::optional<Failure>> Remover::remove_from_all(Namesakes namesakes, std::
         co_return outcomes[i].failure();
       }
       Removal& removal = (*removals)[ids[i]];
-      removal = {std::max(removal.removed, outcomes[i]->removed), outcomes[i]->other_listings,
-                 outcomes[i]->has_uncounted_listings};
+      const size_t removed = std::max(removal.removed, outcomes[i]->removed);
+      removal = *outcomes[i];
+      removal.removed = removed;
     }
   }
   co_return std::nullopt;
@@ -255,6 +270,7 @@ Task<Outcome<dht::Batch>> Remover::save_tombstone(Target target, Stamp latest, R
       if (const std::optional<wire::TombstoneReceipt> receipt = find_receipt(result.receipts, target.id.key)) {
         *counts = {std::max<size_t>(receipt->ended(), may_be_stored ? counts->removed : 0), receipt->other_listings(),
                    receipt->has_uncounted_listings()};
+        counts->pause = receipt->pause_ms() * 1ms;
       }
       if (misses >= kMissesForRightOfWay) {
         right_of_way_.give_up(road);

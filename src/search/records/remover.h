@@ -23,6 +23,8 @@ struct Removal {
   bool has_uncounted_listings = false;
   // False if a removal by name found no listing and no unfinished publish, and so wrote nothing.
   bool wrote = true;
+  // What the first holder has asked for. See Cleanups.
+  Duration pause{};
 };
 
 // Each image's tombstone takes a new version, and is saved in that version's epoch. So it outranks every edit that an
@@ -52,6 +54,8 @@ class Remover {
  private:
   using Removals = std::map<ImageId, Removal>;
 
+  // The removal has taken effect, but its answer waits, so that a bulk remover does not outrun its clean-ups.
+  Task<> pause(Duration asked, Time deadline);
   // Whether one of them stems from a replacement that found the name empty, after that claim. No earlier text lives on
   // then. One record proves it, so the reads need not be a snapshot.
   Task<bool> was_emptied_since(dht::Version claim, std::string name, Namesakes namesakes, Time deadline);

@@ -22,7 +22,7 @@ bool has_come_before(storage::DiskStore& store, const dht::Entry& entry, const w
 
 }  // namespace
 
-std::optional<std::string> receipt_for(storage::DiskStore& store, const dht::Entry& entry) {
+std::optional<std::string> receipt_for(storage::DiskStore& store, const dht::Entry& entry, const Cleanups& cleanups) {
   const auto tombstone = entry.name.starts_with(layout::kListingKind) ? parse_statement(entry.value) : std::nullopt;
   const std::optional<layout::ParsedName> name = tombstone ? layout::parse_name(entry) : std::nullopt;
   if (!name || !name->publisher || !tombstone->has_beneath() || tombstone->carried() ||
@@ -46,6 +46,7 @@ std::optional<std::string> receipt_for(storage::DiskStore& store, const dht::Ent
     const ptrdiff_t live = std::ranges::count_if(record.listings, &StoredListing::live);
     receipt.set_other_listings(std::max(live, covered) - covered);
     receipt.set_has_uncounted_listings(record.is_sample);
+    receipt.set_pause_ms(std::min<Duration>(cleanups.pause_for(*name->publisher), 1h) / 1ms);
   }
   return receipt.SerializeAsString();
 }
