@@ -108,19 +108,17 @@ bool Crowd::has_copies() const {
 
 bool Crowd::fills_all() const { return is_share(filled_, findings_.size(), kLeastShareOfOthers); }
 
-bool Crowd::is_of_the_picture(std::span<const float> weights) const {
-  // Then the other pictures that were read are not what most of the crowd is.
-  const bool has_overlay = std::ranges::any_of(weights, [](float weight) { return weight < 0; });
+bool Crowd::is_of_the_picture() const {
   // Promises are too rough to go by leads where rolls lack names, or where the leaders may be withheld.
   const bool is_rough = muster_.longest() > kMostNamed || shortlist_.count_withheld() >= kFirstHits;
-  return has_overlay || fills_all() ||
+  return has_overlay_ || fills_all() ||
          (has_copies() && (is_by_geometry() || is_rough || is_share(filled_, findings_.size(), kLeastShareOfPicture)));
 }
 
 bool Crowd::may_fill_results() const {
   const bool is_of_overlay =
       most_compared_ == 0 && shortlist_.count(Standing::overlay) > shortlist_.count_possible_copies();
-  return !shortlist_.has_enough() && (fills_all() || (has_copies() && !is_of_overlay));
+  return !shortlist_.has_enough() && (fills_all() || has_overlay_ || (has_copies() && !is_of_overlay));
 }
 
 bool Crowd::is_cut_short() const {
@@ -280,13 +278,16 @@ std::vector<Muster::Ranked> Crowd::rank(Muster::Measure measure, std::span<const
 
 Crowd::Step Crowd::read_best() {
   std::vector<float> weights = this->weights();
-  const bool is_picture = is_of_the_picture(weights);
+  has_overlay_ = has_overlay_ || std::ranges::any_of(weights, [](float weight) { return weight < 0; });
+  const bool is_picture = is_of_the_picture();
   // A short roll may have been cut by a word's border, and then the best are missing from it too.
   for (size_t call = 0; is_picture && call < called_.size(); ++call) {
     const size_t whole = called_[call].purpose == Purpose::all ? muster_.longest() : kFinalists;
     weights[call] *= std::sqrt(static_cast<float>(muster_.length(call)) / static_cast<float>(whole + 1));
   }
-  const Muster::Measure by_geometry = is_picture ? Muster::Measure::picture : Muster::Measure::part;
+  // Where whole pictures are no copies, a crop may lack what sets them apart.
+  const bool are_whole_ones_good = is_picture && shortlist_.count(Standing::overlay) <= shortlist_.count_possible_copies();
+  const Muster::Measure by_geometry = are_whole_ones_good ? Muster::Measure::picture : Muster::Measure::part;
   const std::vector<Muster::Ranked> ranking = rank(is_by_geometry() ? by_geometry : Muster::Measure::bare, weights);
 
   const size_t wanted = count_wanted(is_picture);

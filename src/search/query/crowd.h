@@ -75,7 +75,7 @@ class Crowd {
   bool is_by_geometry() const { return 2 * by_geometry_ > sharers_noted_; }
   // Whether it has so much of the query that its own images may hide a copy, whatever they are.
   bool fills_all() const;
-  bool is_of_the_picture(std::span<const float> weights) const;
+  bool is_of_the_picture() const;
   // Whether it should be read on for as long as results are lacking.
   bool may_fill_results() const;
 
@@ -112,6 +112,8 @@ class Crowd {
   Muster muster_;
   // Zero until it turns out to be the picture's.
   size_t most_compared_ = 0;
+  // The other pictures that were read share something that most of the crowd lacks, so they say little of the rest.
+  bool has_overlay_ = false;
   bool has_given_up_ = false;
 };
 
