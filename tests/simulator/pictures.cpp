@@ -76,6 +76,16 @@ std::vector<Picture> Painter::paint_family(size_t members, size_t descriptors) {
   return family;
 }
 
+Picture Painter::paint_copy(const Picture& original, double share_lost) {
+  vision::Features features = original.features;
+  for (vision::Descriptor& descriptor : features.descriptors) {
+    descriptor = random_.chance(share_lost) ? next_descriptor() : near(descriptor, 3);
+  }
+  Picture copy = picture_of(std::move(features));
+  copy.has_near_twins = true;
+  return copy;
+}
+
 vision::Features Painter::as_published(const Picture& picture) {
   vision::Features features = picture.features;
   if (features.keypoints.empty() && random_.chance(kShareWithKeypoints)) {

@@ -27,6 +27,8 @@ class Painter {
   // Each of the others differs from the first in one descriptor of its own, which is never the last.
   // REQUIRES: members < descriptors.
   std::vector<Picture> paint_family(size_t members, size_t descriptors);
+  // All its descriptors are a little blurred, and others take the places of that share.
+  Picture paint_copy(const Picture& original, double share_lost);
   // It has another id, so only the postings can lead from it to the original.
   vision::Features with_one_descriptor_changed(const Picture& picture);
   // Now and then with keypoints and a thumbnail, which leave its id the same and its record another.

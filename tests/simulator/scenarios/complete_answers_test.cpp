@@ -113,6 +113,19 @@ TEST_F(CompleteAnswers, AreGivenAmongOverFifteenHundredCopies) {
   EXPECT_FALSE(ask({.descriptors = picture}).partial());
 }
 
+TEST_F(CompleteAnswers, ASearchCostsAsMuchAsItReads) {
+  publish(original);
+  EXPECT_EQ(ask({.descriptors = original}).further_cost, 0);
+  for (int i = 0; i < 200; ++i) {
+    publish(vision::edited(original, 2, 0, random));
+  }
+  const uint32_t usual = ask({.descriptors = original}).further_cost;
+  EXPECT_GT(usual, 0);
+  const uint64_t read = peer.node->searcher().candidates_read();
+  EXPECT_GT(ask({.descriptors = original}, {.exhaustive = true}).further_cost, 3 * usual);
+  EXPECT_EQ(peer.node->searcher().candidates_read() - read, 200);
+}
+
 TEST_F(CompleteAnswers, OtherPicturesWithAllItsDetailsHideNoCopy) {
   const auto scattered = [&](Descriptors details) {
     vision::Features picture{.descriptors = std::move(details), .width = 400, .height = 400};

@@ -67,5 +67,80 @@ TEST_F(ATakedown, OfFaintCopiesHidesNoLiveOne) {
   EXPECT_EQ(remove_and_ask(picture).results.at(0).record.id, live);
 }
 
+class ABulkRemoval : public ATakedown {
+ protected:
+  static constexpr size_t kAtOnce = 32;
+
+  ABulkRemoval() {
+    std::generate_n(std::back_inserter(doomed), 1000, [this] { return publish(fresh(8)); });
+    simulation.require_settling();
+  }
+
+  size_t backlog() {
+    size_t records = 0;
+    for (Peer* any : simulation.cluster.running()) {
+      records += any->node->records_to_tidy();
+    }
+    return records;
+  }
+
+  Task<> remove_in_turn() {
+    while (!doomed.empty()) {
+      const ImageId id = doomed.back();
+      doomed.pop_back();
+      const auto removal = co_await peer.node->publisher().remove(id, std::nullopt, soon());
+      EXPECT_TRUE(removal);
+      most_backlog = std::max(most_backlog, backlog());
+    }
+  }
+
+  size_t most_backlog = 0;
+};
+
+TEST_F(ABulkRemoval, DoesNotOutrunItsCleanUps) {
+  TaskScope removers;
+  for (size_t i = 0; i < kAtOnce; ++i) {
+    removers.spawn(remove_in_turn());
+  }
+  ASSERT_TRUE(simulation.run_until([&] { return removers.size() == 0; }, 30s));
+  EXPECT_LT(most_backlog, 600);
+  simulation.run_for(10s);
+  EXPECT_EQ(peer.node->store().totals().postings, 0);
+}
+
+TEST_F(ABulkRemoval, SlowsNoOtherPublisher) {
+  Peer& other = simulation.cluster.peer(1);
+  ASSERT_NE(other.node->publisher().id(), peer.node->publisher().id());
+  const auto in_time = [&] { return other.host.clock().now() + 10s; };
+  const ImageId theirs = *simulation.world.run(other.node->publisher().publish({.descriptors = fresh(8)}, {}, in_time()));
+  TaskScope removers;
+  for (size_t i = 0; i < kAtOnce; ++i) {
+    removers.spawn(remove_in_turn());
+  }
+  ASSERT_TRUE(simulation.run_until([&] { return backlog() > 280; }, 5s));
+  const Time began = simulation.world.now();
+  EXPECT_TRUE(simulation.world.run(other.node->publisher().remove(theirs, std::nullopt, in_time())));
+  EXPECT_LT(simulation.world.now() - began, 300ms);
+}
+
+TEST_F(ATakedown, IsCleanedUpThoughSearchesQueueThroughout) {
+  std::generate_n(std::back_inserter(doomed), 40, [this] { return publish(fresh(8)); });
+  const auto run_with_queues = [&](Duration length) {
+    for (const Time end = simulation.world.now() + length; simulation.world.now() < end; simulation.run_for(5ms)) {
+      for (Peer* any : simulation.cluster.running()) {
+        any->node->rpc().note_wait(200ms);
+      }
+    }
+  };
+  run_with_queues(10s);
+  ASSERT_TRUE(peer.node->dht().admission().holds_background_back());
+  for (const ImageId id : doomed) {
+    ASSERT_TRUE(simulation.world.run(peer.node->publisher().remove(id, std::nullopt, soon())));
+    run_with_queues(100ms);
+  }
+  run_with_queues(20s);
+  EXPECT_EQ(peer.node->store().totals().postings, 0);
+}
+
 }  // namespace
 }  // namespace mosaic::simulator
