@@ -43,7 +43,7 @@ constexpr size_t kMostRanked = 3 * Shortlist::kWidestHits;
 
 // A search compares twice as many of a picture's crowd as it returns, or twice this many, and some besides.
 constexpr size_t kLeastContenders = 10;
-constexpr size_t kComparedBesides = 9;
+constexpr size_t kComparedBesides = 8;
 // Of the reads in a round, over those that have failed.
 constexpr size_t kMostGrowth = 8;
 constexpr float kFaintShareOfPromise = 0.2F;

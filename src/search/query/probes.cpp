@@ -5,6 +5,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <numeric>
 #include <ranges>
+#include <utility>
 
 namespace mosaic::search {
 namespace {
@@ -20,6 +21,8 @@ constexpr size_t kTellingHits = 5;
 constexpr double kFilledShare = 1.0 / 3;
 // Or they are the background of a part's lookups. Fewer than this are more likely a texture's.
 constexpr size_t kLeastSwamped = 4;
+// Or they tie in a few lookups, and are nearer there than a texture comes.
+constexpr float kCrowdingOfPart = 0.7F;
 
 std::vector<Recurrence> suspects_in(std::span<const Findings> findings) {
   return count_recurrences(findings,
@@ -40,6 +43,13 @@ std::vector<dht::Key> first_suspects(std::span<const Findings> findings, const I
   const bool is_filled = static_cast<double>(std::ranges::count_if(findings, &Findings::is_all_near)) >=
                          kFilledShare * static_cast<double>(findings.size());
   std::vector<dht::Key> images;
+  const auto is_of_unknown_part = [&](const Findings& found) {
+    return found.crowding() >= kCrowdingOfPart && !found.is_rolled &&
+           std::ranges::all_of(found.hits, is_unread, &storage::Hit::image);
+  };
+  if (std::cmp_greater_equal(std::ranges::count_if(findings, is_of_unknown_part), kLeastRecurrence)) {
+    images.push_back(std::ranges::find_if(findings, is_of_unknown_part)->hits.front().image);
+  }
   if (swamped.size() >= kLeastSwamped) {
     // The very nearest may be textures, and in a dense collection the farther ones are full of strangers.
     const auto sounded = swamped.begin() + (kLeastSwamped - 1);

@@ -35,6 +35,7 @@ constexpr size_t kExhaustiveWeakPlaces = 8;
 constexpr size_t kPlacesPerWeakCopy = 8;
 // Votes order candidates only roughly, and an overlay can outvote the original.
 constexpr size_t kSpareCandidates = 10;
+constexpr size_t kMostReadBeforeRoll = 12;
 
 // Where copies abound, every lookup returns different ones and none gathers votes. The lookups' mean crowding betrays
 // that. Beside a likely candidate it must be higher, since common textures crowd lookups too.
@@ -181,7 +182,12 @@ std::vector<dht::Key> Shortlist::worth_reading(std::span<const Candidate> candid
   size_t refunds = has_enough() ? 0 : count(Standing::convincing);
   // Copies that keep turning up are a crowd's, whose best the votes do not tell. Wider lookups also reorder them.
   const bool has_crowd = count(Standing::convincing) > kMaxObvious + 1;
-  const size_t most = has_crowd ? count_lacking() : places;
+  size_t most = has_crowd ? count_lacking() : places;
+  // If those that fill the lookups prove a crowd, its roll will tell better ones.
+  if (4 * std::ranges::count_if(findings, &Findings::is_all_near) >= std::ssize(findings) &&
+      std::ranges::none_of(findings, &Findings::is_rolled)) {
+    most = std::min(most, kMostReadBeforeRoll - std::min(kMostReadBeforeRoll, count(Standing::reading)));
+  }
   std::vector<dht::Key> images;
   for (size_t rank = 0; const Candidate& candidate : candidates) {
     const bool likely = candidate.votes >= weak.likely_votes;

@@ -57,13 +57,13 @@ class ACrowd : public testing::TestWithParam<Storm::Kind> {
       return;
     }
     if (Peer& first = simulation.cluster.peer(0); first.up() && copies.size() > kCopies / 2) {
-      simulation.users.remove(first, *copies.back());
+      std::ignore = simulation.users.remove(first, *copies.back());
       copies.pop_back();
     }
     if (simulation.world.random().chance(0.5)) {
-      simulation.users.publish(simulation.any_running_peer(), new_copy(kShareLost));
+      std::ignore = simulation.users.publish(simulation.any_running_peer(), new_copy(kShareLost));
     } else {
-      search(simulation.any_running_peer());
+      std::ignore = search(simulation.any_running_peer());
     }
   }
 
