@@ -309,7 +309,8 @@ size_t Crowd::count_compared() const {
 size_t Crowd::count_wanted(bool is_picture) {
   const size_t compared = count_compared();
   const size_t copies = shortlist_.count(Standing::convincing);
-  const size_t withheld = shortlist_.count_withheld();
+  // One is usually the query's own record.
+  const size_t withheld = std::max<size_t>(shortlist_.count_withheld(), 1) - 1;
   const size_t contenders = std::max(shortlist_.wanted_results(), kLeastContenders);
   if (is_picture && most_compared_ == 0) {
     most_compared_ = shortlist_.is_exhaustive() ? Shortlist::kWidestHits
