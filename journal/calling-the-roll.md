@@ -1,4 +1,59 @@
 # A search calls a crowd's roll, and reads only its best
 
-A search used to [read every copy](reading-the-crowd.md). Among 1,200 copies that was 1,241 records, 34 MB and 700 ms, and beyond 1,530 the answer was `partial`.
-Now some of its lookups list every near image at four bytes each, and it reads the twenty that are in most of those lists.
+A search used to [read every copy](reading-the-crowd.md). Among 1,200 copies that was 1,241 records, 34 MB, 2 s of CPU and 700 ms, where an ordinary search took 3 records and 11 ms.
+Two such searches a second raised other users' p99 to 1.6 s. Beyond 1,530 copies the answer was `partial`. The aims were 3`k` records, four times an ordinary wait, and a complete answer with the best copy first, up to 20,000 copies.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| link copies when they are published, and read the group | not built. A group says who the copies are, and not which is best for this query. That still takes a look at each |
+| send the query to the records' holders, and compare there | not built. It saves the bytes, but a comparison takes 0.45 ms: 9 s for 20,000 |
+| more hits for each lookup | that was the old design, at 26 bytes a hit. The nearest hits are a lottery: a best copy that has all descriptors is no nearer in any one |
+| **list every near image in a few lookups, and count** | built. A copy with 70% of the descriptors is in all of 24 such **rolls** once in 5,000 |
+
+A member takes four bytes: 24 bits of its key, its **initials**, and a rough distance and scale. Short rolls have whole keys. The best of long ones are asked for again, by their initials.
+
+**The verdicts tell the crowd.** The first records say which of the query's descriptors the copies have, and how near. A lookup whose last hit is no farther than that is filled, and the same distance bounds its roll.
+That replaced the [strays and their recapture](sounding-the-crowd.md). It first took four known copies, and a search among 4,000 faint ones that had found three was complete with two results. Now two suffice, if others push them out of a quarter of the lookups.
+
+## Finding the one best among 20,000
+
+Eight peers on two cores held one copy with all 300 descriptors, and 20,000 with 70%. The computer's other cores were crowded, so the times are rough. Each row changes the last.
+
+| | best first | CPU, ms |
+| --- | --- | --- |
+| 24 rolls, and 128 finalists sought by key in 64 further lookups, among only 8,000 | 20 of 20 | 166 |
+| no seeking: the rolls alone decide | 7 of 40 | 175 |
+| 512 finalists in 16 further lookups, which scan as a roll does | 37 of 40 | 246 |
+| 1,024 finalists, and short rolls count less | 111 of 120 | 237 |
+| **a roll asks every likely word** | **120 of 120** | 250 |
+
+**Wrong guesses.** Seeking looked five times cheaper than scanning. It took a microsecond for each finalist and segment, and was 29% of the CPU.
+The misses looked like too few lookups, but were borders: one roll in eight was short, since the lookup's budget had not paid for the word with the rest of the crowd. An empty roll in a further word costs next to nothing.
+
+**What stands in the way of the wait.** 40 rolls of 14,000 read 560,000 rows, and a row lies on a page of its own. Over a quarter of the CPU is the one instruction that first touches it.
+Reading rows in the order in which they lie, and not by likeness, gained nothing that we could measure. Initials in the cells would spare the rows, at 3 bytes more for every posting and without a distance. That was not tried.
+
+## Photographs
+
+Three photographs had 2,000 edits each. Half were cropped to between a quarter and the whole, and two in five had a further edit or overlay. Every query was compared with every copy, to know the best.
+Rankings were first tried on those distances alone, with 240 queries and 30 reads.
+
+| ranking | the best is first | within 0.005 of it | mean lack of score | no copy at all |
+| --- | --- | --- | --- | --- |
+| the votes' best ten alone | 26% | 51% | 0.060 | 10% |
+| and the twenty in most rolls | 42% | 68% | 0.046 | 7.9% |
+| rolls weighed by the root of their length | 41% | 68% | 0.030 | 3.7% |
+| by their length | 37% | 65% | 0.024 | 2.1% |
+| by the share of lookups within the box of an image's matches | 35% | 63% | 0.023 | 2.5% |
+| **rolls count against an image if other pictures have them and the crowd has not** | 42% | 68% | 0.024 | 2.5% |
+| the same, learning again after ten reads | 42% | 68% | 0.024 | 2.5% |
+
+From 16 lookups to 150 the figures hardly moved, nor with limits from 150 to 500. **The score is the limit.** It is mostly the spread of the matches, so 216 of them can beat 249.
+For a query with a sticker, the best is a small crop that avoids the sticker, at rank 1,262 by its matches. And where the query hangs on a wall, those with the same wall lead every count, and are no copies.
+So the last rule was built, beside the root of the length, and a search that has met mostly other pictures prefers those whose keypoints are large, which are crops.
+
+This gives up exactness among 30 to 1,530 copies, where every copy used to be read. A limit of some hundreds for that would have made the middling picture the dearest. `exhaustive=true` still reads them all.
+
+RESULTS
