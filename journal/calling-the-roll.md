@@ -15,7 +15,7 @@ Two such searches a second raised other users' p99 to 1.6 s. Beyond 1,530 copies
 A member takes four bytes: 24 bits of its key, its **initials**, and a rough distance and scale. Short rolls have whole keys. The best of long ones are asked for again, by their initials.
 
 **The verdicts tell the crowd.** The first records say which of the query's descriptors the copies have, and how near. A lookup whose last hit is no farther than that is filled, and the same distance bounds its roll.
-That replaced the [strays and their recapture](sounding-the-crowd.md). It first took four known copies, and a search among 4,000 faint ones that had found three was complete with two results. Now two suffice, if others push them out of a quarter of the lookups.
+That replaced the [strays and their recapture](sounding-the-crowd.md). It first took four known copies, and a search among 4,000 faint ones that had found three was complete with two results. Now two suffice, if others push either out of a quarter of the lookups, and one if it is half.
 
 ## Finding the one best among 20,000
 
@@ -56,4 +56,20 @@ So the last rule was built, beside the root of the length, and a search that has
 
 This gives up exactness among 30 to 1,530 copies, where every copy used to be read. A limit of some hundreds for that would have made the middling picture the dearest. `exhaustive=true` still reads them all.
 
-RESULTS
+On eight real peers, with 40 searches for each photograph, before and after the rule for crops and reading on behind an overlay:
+
+| | first within 0.001 of the best | mean lack of score | complete with fewer copies than exist and fit | records, mean |
+| --- | --- | --- | --- | --- |
+| before | 20, 25, 10 | 0.011, 0.007, 0.031 | 2 | 37, 35, 83 |
+| after | 21, 25, 14 | 0.004, 0.006, 0.021 | 0 | 43, 34, 84 |
+
+The rule was made on those queries. On 120 others, before it, the counts were 24, 23 and 8, and one answer had no copy at all. Two of the third photograph's answers are `partial`. One of them has 8 copies among 2,000, and gave up after 1,530 reads.
+
+## Parts and logos
+
+A crowd that shares only a part gets the same roll, and only its leaders are read. So a copy of a logo is sought among 4,000 `similar` pictures in place of 255, and also once the search has another copy, if it has read four of them.
+One probe now goes to lookups that are full of all but equal, unread images. That ended [the first of two wrong answers](bugs/overlays-depend-on-what-was-read.md). The second has a part of 12 descriptors, which too few lookups meet.
+
+## What it costs a filter
+
+While results are lacking, a search calls the rest of the rolls, since a small crop may be in too few of the first. That makes a search for one picture behind 300 strangers' copies two to three times as long as an unfiltered one. Fewer rolls would lose such crops, so we kept them.

@@ -22,6 +22,9 @@ A fixed rate was not built. The clean-up that fills two cores under 48 peers is 
 | no pace | 226 | 138, 1,352 | 23,484 | about 400 |
 | one clean-up at a time | 74 | 62, 212 | 5,429 | 21 |
 | batches of eight, and a wait of an eighth of a gap for each waiting one | 150 | 55, 536 | 6,697 | about 70 |
-ROWS
+| **batches of eight, and a whole gap for each** | 118 | 64, 386 | 6,828 | about 55 |
+
+So the aim is **missed**: the p99 is still four to five times the calm one. The worst seconds are the first four, in which the free backlog is made. Afterwards the slowest search of 2 s took 45 to 100 ms.
+One at a time was gentler, but at 21 a second a museum's 20,000 take a quarter of an hour. Clean-ups now travel through hubs in large networks, which was not measured.
 
 **A wrong guess** was that a slower takedown takes less of the cores. Clean-ups that go one at a time share no message and no sync: 21 a second took 0.7 cores, about what 70 in batches take.

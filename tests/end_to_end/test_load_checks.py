@@ -79,7 +79,7 @@ def test_a_crowd_is_published_searched_and_taken_down():
     with running_network(3) as network:
         network.load("preload", *images)
         assert network.load("crowd", "--copies", 40)["publish"]["complete"] == 41
-        assert search_for_famous() > 30
+        assert 20 < search_for_famous() <= 30
         assert network.load("takedown", "--copies", 40, "--verify")["checked"]["gone"] == 40
         assert network.load("takedown", *images, "--from", 15, "--verify")["checked"]["gone"] == 5
         assert network.load("verify", "--images", 15, "--sharing", 0.5)["checked"]["audited"] == 15

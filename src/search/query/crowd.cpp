@@ -17,7 +17,7 @@ constexpr double kLeastFilledShare = 0.25;
 constexpr double kLeastShareOfPicture = 0.5;
 // Other pictures with the query's frame or form fill most lookups. A copy shows in the rest, unless hardly any is left.
 constexpr double kLeastShareOfOthers = 0.9;
-// One faint copy is pushed out of its lookups by strangers too.
+// One faint copy is pushed out of some of its lookups by strangers too.
 constexpr size_t kLeastWitnesses = 2;
 // Fewer may have a descriptor in common by chance.
 constexpr size_t kLeastSharers = 3;
@@ -166,19 +166,20 @@ std::vector<size_t> Crowd::uncalled() const {
     }
     // Too few are known to fill it themselves, but others push them out.
     if (sharers_noted_ < kFirstHits) {
-      return sharers_of(found).all >= kLeastWitnesses && last.distance < usual_distance(found);
+      return last.distance < usual_distance(found);
     }
     return sharers_of(found).all >= kLeastSharers &&
            (ends_near || is_about_as_near(last.distance, usual_distance(found)));
   };
   std::vector<size_t> positions;
   for (size_t i = 0; i < findings_.size(); ++i) {
-    if (findings_[i].may_hide_matches() && is_filled(findings_[i])) {
+    if (!findings_[i].is_rolled && findings_[i].may_hide_matches() && is_filled(findings_[i])) {
       positions.push_back(i);
     }
   }
   const bool is_telling = rolled_ > 0 || is_proven || sharers_noted_ >= kFirstHits ||
-                          is_share(positions.size(), findings_.size(), kLeastFilledShare);
+                          is_share(positions.size(), findings_.size(),
+                                   sharers_noted_ < kLeastWitnesses ? kLeastShareOfPicture : kLeastFilledShare);
   return is_telling ? positions : std::vector<size_t>();
 }
 
@@ -286,7 +287,8 @@ Crowd::Step Crowd::read_best() {
     weights[call] *= std::sqrt(static_cast<float>(muster_.length(call)) / static_cast<float>(whole + 1));
   }
   // Where whole pictures are no copies, a crop may lack what sets them apart.
-  const bool are_whole_ones_good = is_picture && shortlist_.count(Standing::overlay) <= shortlist_.count_possible_copies();
+  const bool are_whole_ones_good =
+      is_picture && shortlist_.count(Standing::overlay) <= shortlist_.count_possible_copies();
   const Muster::Measure by_geometry = are_whole_ones_good ? Muster::Measure::picture : Muster::Measure::part;
   const std::vector<Muster::Ranked> ranking = rank(is_by_geometry() ? by_geometry : Muster::Measure::bare, weights);
 

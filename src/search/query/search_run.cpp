@@ -30,8 +30,8 @@ constexpr size_t kExcludedBeforeSieving = 4;
 
 }  // namespace
 
-SearchRun::SearchRun(Runtime& runtime, dht::Admission& admission, dht::Reads& reads, index::Index& index, PreparedQuery query,
-                     const SearchOptions& options, dht::ReadProof* proof)
+SearchRun::SearchRun(Runtime& runtime, dht::Admission& admission, dht::Reads& reads, index::Index& index,
+                     PreparedQuery query, const SearchOptions& options, dht::ReadProof* proof)
     : clock_(runtime.clock),
       spare_cores_(runtime.spare_cores),
       admission_(admission),
@@ -45,7 +45,8 @@ SearchRun::SearchRun(Runtime& runtime, dht::Admission& admission, dht::Reads& re
   findings_.reserve(chosen.size());
   asked_.reserve(chosen.size());
   for (PlacedDescriptor& descriptor : chosen) {
-    findings_.push_back({.descriptor = descriptor.position, .wanted_hits = kFirstHits});
+    findings_.push_back(
+        {.descriptor = descriptor.position, .wanted_hits = kFirstHits, .seeks_relatives = options_.related});
     asked_.push_back(
         {.words = std::move(descriptor.words), .effort = query.budget.effort_at(asked_.size(), chosen.size())});
   }

@@ -42,8 +42,8 @@ struct Leftovers {
 
 class SearchRun {
  public:
-  SearchRun(Runtime& runtime, dht::Admission& admission, dht::Reads& reads, index::Index& index, PreparedQuery query, const SearchOptions& options,
-            dht::ReadProof* proof);
+  SearchRun(Runtime& runtime, dht::Admission& admission, dht::Reads& reads, index::Index& index, PreparedQuery query,
+            const SearchOptions& options, dht::ReadProof* proof);
 
   // Call it once.
   Task<Outcome<SearchAnswer>> answer(Time deadline);

@@ -135,7 +135,7 @@ void Findings::add(std::span<const storage::Hit> more, uint16_t their_background
 }
 
 bool Findings::may_hide_matches() const {
-  return full() && !is_rolled && static_cast<float>(hits.back().distance) < kFarthestMatch;
+  return full() && (!is_rolled || seeks_relatives) && static_cast<float>(hits.back().distance) < kFarthestMatch;
 }
 
 uint16_t Findings::limit_of_near() const {

@@ -24,8 +24,10 @@ struct Findings {
   uint16_t background = 0;
   // The descriptor lies on a caption, a frame or a backdrop that an unrelated image has too, and so it does not vote.
   bool on_overlay = false;
-  // Its roll has been called, so its hits hide nothing more.
+  // Its roll has been called, so its hits hide no copy.
   bool is_rolled = false;
+  // They may still hide a related picture.
+  bool seeks_relatives = false;
   // Nearest first, one for each image, and at most `wanted_hits`.
   boost::container::small_vector<storage::Hit, size_t{2} * kFirstHits> hits;
 

@@ -47,7 +47,9 @@ Duration Cleanups::pause_for(layout::Tag publisher) const {
 
 bool Cleanups::begin_batch() {
   size_t begun = 0;
-  for (; begun < kBatch && !waiting_.empty() && waiting_.front().due <= runtime_.clock.now() && begin_(waiting_.front().id); ++begun) {
+  for (; begun < kBatch && !waiting_.empty() && waiting_.front().due <= runtime_.clock.now() &&
+         begin_(waiting_.front().id);
+       ++begun) {
     if (const layout::Tag publisher = waiting_.front().publisher; --counts_[publisher] == 0) {
       counts_.erase(publisher);
     }

@@ -90,11 +90,16 @@ std::optional<Duration> grace_if_untidy(storage::DiskStore& store, ImageId id) {
 }  // namespace
 
 Finisher::Finisher(Runtime& runtime, dht::Dht& dht, storage::DiskStore& store, index::Index& index)
-    : runtime_(runtime), dht_(dht), store_(store), index_(index), pace_(kFewestWorkers),
- cleanups_(runtime, dht.admission(), std::bind_front(&Finisher::begin_cleanup, this)) {
+    : runtime_(runtime),
+      dht_(dht),
+      store_(store),
+      index_(index),
+      pace_(kFewestWorkers),
+      cleanups_(runtime, dht.admission(), std::bind_front(&Finisher::begin_cleanup, this)) {
   dht.add_write_guard([this](const dht::Entry& entry) { return guard(entry); });
   dht.set_write_reporter([this](const dht::Entry& entry) {
-    return entry.name.starts_with(layout::kProbeKind) ? receipt_for_probe(store_, entry) : receipt_for(store_, entry, cleanups_);
+    return entry.name.starts_with(layout::kProbeKind) ? receipt_for_probe(store_, entry)
+                                                      : receipt_for(store_, entry, cleanups_);
   });
   watcher_.spawn(watch_ranges());
 }
@@ -120,7 +125,9 @@ std::optional<std::string> Finisher::guard(const dht::Entry& entry) {
   if (is_statement || entry.name.starts_with(layout::kSummaryKind) || entry.name.starts_with(layout::kFenceKind)) {
     if (const std::optional<layout::ParsedName> name = layout::parse_name(entry)) {
       const bool is_removal = is_statement && is_tombstone(entry);
-      if (is_removal && name->publisher && cleanups_.size() < kMaxQueued) {
+      // A replacement has passed the door as a publish.
+      if (is_removal && !counts_as_replaced({.version = entry.version}) && name->publisher &&
+          cleanups_.size() < kMaxQueued) {
         cleanups_.add(name->id, *name->publisher);
       } else {
         check_later(name->id, is_removal ? Cleanups::kGrace : kPublishGrace);
@@ -550,7 +557,9 @@ dht::Era Finisher::era_at(dht::Key key) const {
 }
 
 dht::WriteOptions Finisher::while_leading(dht::Key key) const {
-  return {.background = true, .urgent = urgent_cleanup_ && urgent_cleanup_->key == key, .is_wanted = [this, key] { return dht_.leads(key).has_value(); }};
+  return {.background = true, .urgent = urgent_cleanup_ && urgent_cleanup_->key == key, .is_wanted = [this, key] {
+            return dht_.leads(key).has_value();
+          }};
 }
 
 }  // namespace mosaic::search

@@ -25,7 +25,9 @@ class ACrowd : public testing::TestWithParam<Storm::Kind> {
     simulation.require_settling();
   }
 
-  Image& new_copy(double share_lost) { return simulation.images.emplace_back(painter.paint_copy(original, share_lost)); }
+  Image& new_copy(double share_lost) {
+    return simulation.images.emplace_back(painter.paint_copy(original, share_lost));
+  }
 
   Future<Answer> search(Peer& peer) {
     return simulation.users.write(peer, "search for the crowd", [this, &peer](Time) { return run_search(&peer); });

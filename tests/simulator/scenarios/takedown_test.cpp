@@ -112,7 +112,8 @@ TEST_F(ABulkRemoval, SlowsNoOtherPublisher) {
   Peer& other = simulation.cluster.peer(1);
   ASSERT_NE(other.node->publisher().id(), peer.node->publisher().id());
   const auto in_time = [&] { return other.host.clock().now() + 10s; };
-  const ImageId theirs = *simulation.world.run(other.node->publisher().publish({.descriptors = fresh(8)}, {}, in_time()));
+  const ImageId theirs =
+      *simulation.world.run(other.node->publisher().publish({.descriptors = fresh(8)}, {}, in_time()));
   TaskScope removers;
   for (size_t i = 0; i < kAtOnce; ++i) {
     removers.spawn(remove_in_turn());
