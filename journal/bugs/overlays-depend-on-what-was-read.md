@@ -1,6 +1,6 @@
 # With bare descriptors, two shared parts hide copies from a complete answer
 
-**Open** for the second case. 0.5.0 has both, and [calling the roll](../calling-the-roll.md#parts-and-logos) ended the first.
+**Open.** 0.5.0 has it too.
 
 **Found by** the tester of the fixes to searches, a model, on real peers.
 
@@ -10,4 +10,4 @@
 
 **Not yet tried.** Count sharers by the lookups' hits, or follow a crowd whose members were copies before they lost that verdict. Either changes the ranking, and needs recall and false copies measured.
 
-**Tests.** The last of `tests/system/test_crowded_images.py` is expected to fail.
+**Tests.** The last two of `tests/system/test_crowded_images.py` are expected to fail.

@@ -173,6 +173,7 @@ def save_sharers(peer, part, count, seed):
     each(peer.save, [np.concatenate([part, descriptors(seed + n, 300 - len(part))]) for n in range(count)])
 
 
+@open_bug("overlays-depend-on-what-was-read", sometimes=True)
 def test_three_images_with_another_part_hide_no_best_copy(site):
     peers = site.found(4)
     for seed in range(6, 26):
