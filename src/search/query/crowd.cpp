@@ -118,7 +118,8 @@ bool Crowd::is_of_the_picture() const {
 bool Crowd::may_fill_results() const {
   const bool is_of_overlay =
       most_compared_ == 0 && shortlist_.count(Standing::overlay) > shortlist_.count_possible_copies();
-  return !shortlist_.has_enough() && (fills_all() || has_overlay_ || (has_copies() && !is_of_overlay));
+  const bool had_copies = most_compared_ > 0 && is_share(filled_, findings_.size(), kLeastShareOfPicture);
+  return !shortlist_.has_enough() && (fills_all() || had_copies || has_overlay_ || (has_copies() && !is_of_overlay));
 }
 
 bool Crowd::is_cut_short() const {
@@ -152,9 +153,9 @@ std::vector<size_t> Crowd::uncalled() const {
   // A takedown removes strangers too, so a few withheld images prove nothing.
   const bool is_proven = shortlist_.count_possible_copies() >= kFirstHits;
   const size_t near = std::ranges::count_if(findings_, &Findings::is_all_near);
+  // The first few of a crowd may all prove unlike the query, if both are edits. But no texture fills half of it.
   const bool are_near_ones_filled =
-      (is_proven || count_compared() >= kFirstHits) &&
-      is_share(near, findings_.size(), is_proven ? kLeastFilledShare : kLeastShareOfOthers);
+      is_share(near, findings_.size(), is_proven ? kLeastFilledShare : kLeastShareOfPicture);
   const auto is_filled = [&](const Findings& found) {
     const storage::Hit& last = found.hits.back();
     const bool ends_near = last.distance < found.limit_of_near() || found.closeness(last) > 0;
