@@ -17,6 +17,9 @@ A member takes four bytes: 24 bits of its key, its **initials**, and a rough dis
 **The verdicts tell the crowd.** The first records say which of the query's descriptors the copies have, and how near. A lookup whose last hit is no farther than that is filled, and the same distance bounds its roll.
 That replaced the [strays and their recapture](sounding-the-crowd.md). It first took four known copies, and a search among 4,000 faint ones that had found three was complete with two results. Now two suffice, if others push either out of a quarter of the lookups, and one if it is half.
 
+**A wrong answer on the way.** Among 6,000 bare edits, 6 of 1,038 complete answers to a further edit lacked the original. In most, the few images that were read first were unlike the query, since two edits share little, so no verdict showed a crowd.
+Yet 53 to 60 of 88 lookups were full of near hits. Now half of them call the roll whatever the verdicts say, and a search whose copies all prove only `similar` reads on. Then none of 1,038 lacked it, on two of those three seeds and a new one. They read 31 to 33 records.
+
 ## Finding the one best among 20,000
 
 Eight peers on two cores held one copy with all 300 descriptors, and 20,000 with 70%. The computer's other cores were crowded, so the times are rough. Each row changes the last.
@@ -68,7 +71,9 @@ The rule was made on those queries. On 120 others, before it, the counts were 24
 ## Parts and logos
 
 A crowd that shares only a part gets the same roll, and only its leaders are read. So a copy of a logo is sought among 4,000 `similar` pictures in place of 255, and also once the search has another copy, if it has read four of them.
-One probe now goes to lookups that are full of all but equal, unread images. That ended [the first of two wrong answers](bugs/overlays-depend-on-what-was-read.md). The second has a part of 12 descriptors, which too few lookups meet.
+One probe now goes to lookups that are full of all but equal, unread images. The test of [the first of two wrong answers](bugs/overlays-depend-on-what-was-read.md) then passed in one run of two, so both stay open. The second has a part of 12 descriptors, which too few lookups meet.
+
+With `mosaic load --sharing 0.15` a search now reads 5.8 and 6.1 records on two seeds, with a p99 of 21 and 22 ms. That **misses** the aim of five, and is more than the 5.1 to 5.4 before. The choice of lookups changed meanwhile, and we did not tell the two apart.
 
 ## What it costs a filter
 
