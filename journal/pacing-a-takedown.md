@@ -27,4 +27,7 @@ A fixed rate was not built. The clean-up that fills two cores under 48 peers is 
 So the aim is **missed**: the p99 is still four to five times the calm one. The worst seconds are the first four, in which the free backlog is made. Afterwards the slowest search of 2 s took 45 to 100 ms.
 One at a time was gentler, but at 21 a second a museum's 20,000 take a quarter of an hour. Clean-ups now travel through hubs in large networks, which was not measured.
 
+Eight peers then lost 20,000 copies in 175 s, in one run. A search for the picture was complete at once after the last removal, in 16 ms, where it had been `partial` for over 20 s. Others' p99 was 358 ms in the first 20 s, against a calm 48.
+Before that, two searches a second among those 20,000 had raised it to 781 ms, since their rolls filled the two cores.
+
 **A wrong guess** was that a slower takedown takes less of the cores. Clean-ups that go one at a time share no message and no sync: 21 a second took 0.7 cores, about what 70 in batches take.
