@@ -18,7 +18,7 @@ A member takes four bytes: 24 bits of its key, its **initials**, and a rough dis
 That replaced the [strays and their recapture](sounding-the-crowd.md). It first took four known copies, and a search among 4,000 faint ones that had found three was complete with two results. Now two suffice, if others push either out of a quarter of the lookups, and one if it is half.
 
 **A wrong answer on the way.** Among 6,000 bare edits, 6 of 1,038 complete answers to a further edit lacked the original. In most, the few images that were read first were unlike the query, since two edits share little, so no verdict showed a crowd.
-Yet 53 to 60 of 88 lookups were full of near hits. Now half of them call the roll whatever the verdicts say, and a search whose copies all prove only `similar` reads on. Then none of 1,038 lacked it, on two of those three seeds and a new one. They read 31 to 33 records.
+Yet 53 to 60 of 88 lookups were full of near hits. Now half of them call the roll unless a strong copy is known, and a search whose copies all prove only `similar` reads on. Then none of 1,038 lacked it, on two of those three seeds and a new one. They read 31 to 33 records. That was without the exception for a strong copy, and the needless rolls then cost an overloaded simulated network half its goodput.
 
 ## Finding the one best among 20,000
 

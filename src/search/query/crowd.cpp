@@ -153,9 +153,13 @@ std::vector<size_t> Crowd::uncalled() const {
   // A takedown removes strangers too, so a few withheld images prove nothing.
   const bool is_proven = shortlist_.count_possible_copies() >= kFirstHits;
   const size_t near = std::ranges::count_if(findings_, &Findings::is_all_near);
-  // The first few of a crowd may all prove unlike the query, if both are edits. But no texture fills half of it.
+  // The first few of a crowd may all prove unlike the query, if both are edits. So unless a strong copy has been found,
+  // half of the lookups suffice.
+  const bool is_in_doubt = verdicts_.count_above_any_part(kLeastFilledShare) == 0;
   const bool are_near_ones_filled =
-      is_share(near, findings_.size(), is_proven ? kLeastFilledShare : kLeastShareOfPicture);
+      is_proven ? is_share(near, findings_.size(), kLeastFilledShare)
+                : (is_in_doubt || count_compared() >= kFirstHits) &&
+                      is_share(near, findings_.size(), is_in_doubt ? kLeastShareOfPicture : kLeastShareOfOthers);
   const auto is_filled = [&](const Findings& found) {
     const storage::Hit& last = found.hits.back();
     const bool ends_near = last.distance < found.limit_of_near() || found.closeness(last) > 0;
