@@ -33,7 +33,8 @@ bool Clearance::covers(const Replica& replica) const {
 
 Task<> Clearance::ask(Duration end) {
   const Time asked_at = context_.now();
-  if (co_await context_.drops.rules_out({context_.self.incarnation, end})) {
+  // It may be this peer that is cut off, and its reads will need the account's last third afterwards.
+  if (co_await context_.drops.rules_out({context_.self.incarnation, end}, Poll::Odds::good)) {
     from_end_ = end;
     lasts_until_ = asked_at + kClearanceLasts;
     pause_ = kAskEvery;

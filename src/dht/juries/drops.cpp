@@ -56,9 +56,9 @@ Task<> Drops::tell(Drop drop) {
   waiters_.erase(drop);
 }
 
-Task<bool> Drops::rules_out(Drop drop) {
+Task<bool> Drops::rules_out(Drop drop, Poll::Odds odds) {
   transport::RetryAccount& account = context_.rpc.retries();
-  if (context_.rpc.is_congested() || !account.spend(Poll::Odds::best, kSummonsesOfAHearing)) {
+  if (context_.rpc.is_congested() || !account.spend(odds, kSummonsesOfAHearing)) {
     co_return false;
   }
   const Panel panel = panel_of(drop.holder);

@@ -22,7 +22,7 @@ class Drops {
 
   // True only if no such drop, or one with a later end, had been named before this call. False too if the panel does
   // not answer, or if the network or the retry account cannot afford the question.
-  Task<bool> rules_out(Drop drop);
+  Task<bool> rules_out(Drop drop, Poll::Odds odds);
 
  private:
   Task<> tell(Drop drop);

@@ -102,7 +102,7 @@ Task<> ProofRun::clear(Incarnation holder) {
       earliest.end = std::min(earliest.end, leased_[index].note.end);
     }
   }
-  const bool passes = co_await context_.drops.rules_out(earliest);
+  const bool passes = co_await context_.drops.rules_out(earliest, Poll::Odds::best);
   for (const size_t index : answers) {
     leased_[index].clearing = passes ? Leased::Recheck::passed : Leased::Recheck::failed;
   }
