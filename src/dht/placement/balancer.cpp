@@ -125,7 +125,9 @@ void Balancer::watch() {
   const wire::Load& own = loads_.own();
   const bool balances = context_.options.balance;
   // In an outage the absent seem idle and their teams busy, and moves would have to be undone when they return.
-  const bool moves = balances && !context_.directory.peers().has_mass_outage();
+  // So it is in an overload, in which reads turn from the slow to the quick.
+  const bool moves = balances && !context_.directory.peers().has_mass_outage() && !context_.neighbours.has_queues() &&
+                     !context_.rpc.pressure().has_lasted();
   const bool has_newcomer =
       loads_.hears_of_peer_below(std::lerp(kNewcomerAmongFew, kNewcomerAmongMany, context_.scale()));
   Share most;
