@@ -27,7 +27,7 @@ An entry's figures and names are those of its day. The current figures are in [P
 | what a search asks | [pruning](pruning.md), [a second look](second-look.md) → [one look](one-look.md) → [packing lookups by team](packing.md), [twins](twins.md), [asking fewer teams](fewer-teams.md), [one exact descriptor](lone-descriptors.md), [among 400 million images](density.md) |
 | what it costs | [beside Faiss](search-cost.md), [two round trips](two-rounds.md), [the asker's thread](the-askers-time.md), [an asker among 60,000 peers](cold-asker.md), [spare cores](spare-cores.md), [warm wake-ups](warm-wake-ups.md), [what wakes a peer](what-wakes-a-peer.md) |
 | vocabulary | [the handover](handover.md), [when words change](word-policy.md) → [fewer and longer words](one-look.md), [when a hot word splits](fewer-splits.md) → [reads that hurt nobody](harmless-reads.md), [border merges](border-merges.md), [checks on real peers](vocabulary-checks.md) |
-| store | [the store](store.md), [cells and signatures](cells.md), [larger than memory](cold-reads.md), [restarts that read only what changed](restarts.md), [a peer in 64 MiB](peer-memory.md) |
+| store | [the store](store.md), [cells and signatures](cells.md), [larger than memory](cold-reads.md), [restarts that read only what changed](restarts.md), [a peer in 64 MiB](peer-memory.md), [packed codes](packed-codes.md) |
 
 ## Collections
 
@@ -35,21 +35,21 @@ An entry's figures and names are those of its day. The current figures are in [P
 | --- | --- |
 | publishing | [records and clean-up](records-and-clean-up.md), [postings that outlived their image](leftover-postings.md), [filing](filing.md), [what a publish costs](publish-cost.md), [replacing and amending](replacing-and-amending.md), [room for listings](room-for-listings.md), [profiles and dates](profiles-and-dates.md) |
 | syncing | [what starts and syncs remember](settings-and-syncs.md) → [a sync as a plan](sync-as-a-plan.md), [notes](notes.md), [after an upgrade](sync-after-an-upgrade.md), [deleting](deleting-in-a-sync.md), [what a sync reads](what-a-publish-reads.md), [refusals in place of guesses](refusing-in-a-sync.md), [stories in place of networks](sync-stories.md) |
-| the web | [pictures from URLs](pictures-from-the-web.md), [fetching safely](fetching-safely.md), [the public port](public-port.md), [what the page sends](page-writes.md), [the report of copies](report-of-copies.md) |
+| the web | [pictures from URLs](pictures-from-the-web.md), [fetching safely](fetching-safely.md), [the public port](public-port.md), [what the page sends](page-writes.md), [the report of copies](report-of-copies.md), [filters, and a site of one's own](filters.md) |
 | backups | [of a running network](online-backups.md), [what one catches](what-a-backup-catches.md), [blocks](blocks-in-backups.md), [merging records](merging-records.md), [stamps and ranks](stamps.md) |
 
 ## Keeping data
 
 | subject | entries |
 | --- | --- |
-| writes | [write to all](replication.md), [what a write waits for](wide-writes.md) → [hubs](hubs.md), [one layer retries](write-retries.md), [detours](detours.md), [judging tombstones](judging-tombstones.md), [not waiting for a late holder](fences.md) (a design) |
-| reads | [hedging](reads.md), [volleys](volleys.md), [the search tail](search-tail.md) → [on separate machines](slowest-searches.md), [proofs](reads-without-confirmations.md), [keepers](keepers.md), [juries](juries.md) (a design), [`partial` at once](partial-at-once.md) |
+| writes | [write to all](replication.md), [what a write waits for](wide-writes.md) → [hubs](hubs.md), [one layer retries](write-retries.md), [detours](detours.md), [judging tombstones](judging-tombstones.md), [not waiting for a late holder](fences.md) |
+| reads | [hedging](reads.md), [volleys](volleys.md), [the search tail](search-tail.md) → [on separate machines](slowest-searches.md), [proofs](reads-without-confirmations.md), [keepers](keepers.md), [juries](juries.md), [through a cut](through-a-cut.md), [grades](grades.md), [`partial` at once](partial-at-once.md) |
 | slow peers | [slow or dead](slow-or-dead.md) → [suspension](suspension.md) → [coming back](trials.md), [resigning a lease](resigning.md), [observe, judge, act](observe-judge-act.md) |
 | lost peers | [repair](repair.md), [distant fills](quick-fills.md), [leaving](leaving.md), [clean stops](clean-stops.md), [sleepers](sleepers.md), [dating copies without a calendar](network-clock.md) |
 | outages | [partitions](partitions.md), [what an outage puts off](outages.md), [who votes](votes-by-region.md), [five voters](five-voters.md), [votes in bundles](bundled-votes.md), [stalls and regions](stalls-and-regions.md) |
 | recovery | [a range without a quorum](rescue.md), [whom `recover` calls](whom-recover-calls.md), [mending](mending.md), [hand-ins](hand-ins.md) |
 | what counts as a copy | [a floor of two machines](floor.md), [one kernel is one machine](one-kernel-is-one-machine.md), [strangers must reach a holder](strangers-must-reach-a-holder.md) |
-| balance | [where ranges live](placement.md) and [teams](teams.md) → [one balancer](one-balancer.md), [making little news](calm-balance.md), [the busiest of 60,000](full-size-balance.md), [what the busiest peers do](busiest-peers.md) |
+| balance | [where ranges live](placement.md) and [teams](teams.md) → [one balancer](one-balancer.md), [making little news](calm-balance.md), [the busiest of 60,000](full-size-balance.md), [what the busiest peers do](busiest-peers.md), [learned regions](learned-regions.md), [the right machines](right-machines.md) |
 
 ## The network
 
@@ -69,8 +69,8 @@ An entry's figures and names are those of its day. The current figures are in [P
 | large data | [ten million images](large-collections.md), [a slice of the full size](slice.md), [what grows with the network](what-grows-with-the-network.md) |
 | earlier figures | [of the first working version](first-working-version.md), [of 0.4.0](figures-of-0.4.0.md), [of 96fc6b6](figures-of-96fc6b6.md) |
 | tools | [the simulator](simulator.md), [stress rows](stress-trials.md), [models](models.md), [the promise check](promise-check.md), [the load generator](load-generator.md), [synthetic images](synthetic-images.md), [an unattended trial](unattended-trial.md), [all checks in twelve minutes](quick-checks.md), [a quicker build](quick-build.md) |
-| checks | [reviews](review.md), [thirty doubts](doubts-about-the-promises.md), [wider checks](wider-checks.md), [trying to break 0.7.0](breaking-0.7.0.md), long checks [before 0.5.0](long-checks-after-the-fixes.md) and [before 0.6.0](long-checks-before-0.6.0.md), [forks and restores](checking-merges-from-outside.md), [searches that rest on clocks](checking-the-new-reads.md) |
-| after 0.5.0 | [confirming searches again](confirming-again.md), [fetching with libcurl](fetching-with-libcurl.md), [what was kept of the work after 0.5.0](left-out-after-0.5.0.md), [how a sync learns that notes may be lost](notes-after-a-recovery.md), [one rule for each question of a sync](one-rule-for-each-question-of-a-sync.md), [a search reads every copy](reading-the-crowd.md) → [a crowd is told by its copies](sounding-the-crowd.md), [making orders safe to give](safe-orders.md), [what new testers found after 0.5.0](testers-after-0.5.0.md) |
+| checks | [reviews](review.md), [thirty doubts](doubts-about-the-promises.md), [wider checks](wider-checks.md), [trying to break 0.7.0](breaking-0.7.0.md) and [its juries](breaking-the-juries.md), long checks [before 0.5.0](long-checks-after-the-fixes.md) and [before 0.6.0](long-checks-before-0.6.0.md), [forks and restores](checking-merges-from-outside.md), [searches that rest on clocks](checking-the-new-reads.md) |
+| after 0.5.0 | [confirming searches again](confirming-again.md), [fetching with libcurl](fetching-with-libcurl.md), [what was kept of the work after 0.5.0](left-out-after-0.5.0.md), [how a sync learns that notes may be lost](notes-after-a-recovery.md), [one rule for each question of a sync](one-rule-for-each-question-of-a-sync.md), [a search reads every copy](reading-the-crowd.md) → [a crowd is told by its copies](sounding-the-crowd.md) → [calling the roll](calling-the-roll.md), [pacing a takedown](pacing-a-takedown.md), [making orders safe to give](safe-orders.md), [what new testers found after 0.5.0](testers-after-0.5.0.md) |
 | level 2 | [merging part by part](merging-part-by-part.md), [reminding lost records](reminding-lost-records.md), [bursts of racing writes](bursts.md), [features version 5](features-version-5.md), [what it costs](what-level-2-costs.md), [settling the manual](settling-the-manual.md) |
 | bugs | [one file for each](bugs), named by its symptom; [what the fixes cost](cost-of-the-fixes.md); [every test and promise that changed](changed-tests.md); [open bugs without a test](open-bugs-without-a-test.md) |
 

@@ -53,6 +53,8 @@ The 280 sieved reads hardly show in a profile. The excess is that nine of the te
 | --- | --- | --- | --- | --- | --- |
 | 100 | 1 | 1.3, 1.4 | 1.6, 1.5 | 8.8, 8.8 | 115, 105 |
 | 100 | 300 | 13, 25 | 14, 25 | 19, 29 | 415, 292 |
+| 100,000 | 1 | 2.4, 2.2 | 2.3, 2.4 | 10, 11 | 50, 46 |
+| 100,000 | 300 | 21, **68** | 25, **74** | 25, **67** | 161, 197 |
 
 Tests ran on the same cores during the second row. `profiles=true` added 0.3 ms. A profile is read in 1.3 ms, and changed in 4.5.
 

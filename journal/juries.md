@@ -249,6 +249,6 @@ We guessed at a teller on a thin line, and at hearings whose three juries must a
 | But no later than 0.3 s after the first read | The first form was wrong. A search whose reads took all its time had none left for that or for rechecks, and was `busy`. | With one team of 16 peers dead, 7 of 20 seeds passed, and now all. That also needed a second panel to be paid for like a hedge. |
 | A hearing that puts over four answers in doubt is repeated at another panel, and a vote states what the juror was told, not its clock | After a power cut the time leaps, and a jury whose epoch ended just then passed that on before the leases had followed. | The first part alone took four restarted voters among 150 peers from 95.6% of searches complete to over 97%. |
 
-Another model then failed to break it in 91 rounds of frozen clocks on 5 to 100 real peers.
+Another model then [failed to break it](breaking-the-juries.md) on real peers.
 
 [Writes that do not wait for a late holder](fences.md) build on the ends, and on the call that waits until a time is told.

@@ -3,7 +3,7 @@
 ## The problem
 
 A holder needs four of its range's seven voters for a lease. If a random tenth of the peers is cut off, 0.27% of the teams lose that majority, though nearly all still have a holder with every write.
-A search asks 124 teams, so by calculation 29% of all searches are `partial` for as long as the cut lasts. The target is 2%.
+A search asks 128 teams, so by calculation 30% of all searches are `partial` for as long as the cut lasts. The target is 2%.
 The holder cannot just answer on. Its four voters may be alive on the other side, drop it, and save writes.
 
 ## The options
@@ -37,10 +37,13 @@ In the simulator, four voters of one range among 150 peers were cut off for 25 s
 | a jury vouches only for the time since its voters last changed | over 98% with one draw. With another it failed from second 17 on, when a cut-off voter of the panel was replaced |
 | each juror vouches for the time since its own seating (kept) | over 98% |
 
+With the other changes merged it fell to 97.4%, since hedges to the cut-off holders had left the askers too little to pay for a clearing. An asker's may now spend the account's last third.
+A holder's own may not: when it did, a peer that had itself been cut off could not pay for its reads for 4 s after the heal, in 5 of 24 seeds of `Bursts`.
+
 The second row was a wrong guess: we had taken a change of a panel's voters for rare, but a cut is just what causes one.
 
 ## What remains
 
-- A team whose four holders are all cut off. For a tenth that is a calculated 1.2% of searches, and 0.12% with five copies, which cost a quarter more storage and a third more forwarded bytes. The fifth copy was not measured.
+- A team whose four holders are all cut off. For a tenth that is a calculated 1.3% of searches, and 0.13% with five copies, which cost a quarter more storage and a third more forwarded bytes. The fifth copy was not measured.
 - A holder is cleared only while each jury of its panel keeps a majority from before the cut, and while the asker is not congested.
 - The asker learns that panel's voters first, so such a search takes two more round trips.

@@ -77,3 +77,24 @@ With labels, at the share. Bare processes on the same machines, whose searches e
 The door refused nothing in the spells that were carried, and 0.02% at half the share beside seven starved machines.
 
 The busiest peer served 336 to 612 lookups a second at the share, for a target of 250. The spells are too short to show whether splits end that, though it was about 140 after the flood.
+
+## Before the next borrowing
+
+The next question is whether juries, [grades](grades.md), [quick suspensions](fences.md) and [128 lookups](fewer-teams.md) carry the share beside eight starved machines.
+`bench/starved.py` must pass first, and **at the full share it does not**, so no machines were borrowed for it. Its 528 peers need about 50 datagrams a second each there, and six of its 16 machines bear 35 or 45.
+Each row is one spell of 15 or 20 s, on six cores of a computer that other work kept full. A later spell of a run finds the slow peers already graded or suspended.
+
+| build | spell | searches a second: complete, of about 88 | of those let in; the check wants 95% | publishes, of about 18 | epochs for each peer; it allows 0.5 |
+| --- | --- | --- | --- | --- | --- |
+| juries | first | 34 | 91% | 7 | 0.53 |
+| and grades, fewer lookups, quick suspensions | first | 26 | 80% | 4 | 1.7 |
+| | second, after half the share | 61 | 98% | 14 | 0.57 |
+| and a queue on the own line counts at once while others queue too | first | 59 | 97% | 13 | 1.7 |
+| | second | 73 | 99% | 17 | 1.1 |
+| and a reserve hub, and no verdict while two neighbours' machines queue | first | 46 | 94% | 10 | 2.4 |
+| and no verdict while any two machines queue (not kept) | first | 35 | 80% | 7 | 0.69 |
+
+At three times the share, as a second spell, both of the first two builds passed, and served 64 and 74 searches a second. No run collapsed or gave a wrong answer, and the control plane stayed under 7 datagrams.
+
+**What stands in the way.** The check of epochs and the service pull against each other. The slow machines cannot bear their writes, and suspending their peers is what lets the rest go on: the last row has a third of the epochs, and serves less.
+Either the slow must shed their writes without an epoch, or the check should count the datagrams of votes, which fell twelvefold for a suspension. A first spell also serves less than a second. That is not traced, and the runs are too noisy to rank neighbouring rows.
