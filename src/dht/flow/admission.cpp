@@ -95,6 +95,16 @@ Task<Ticket> Admission::admit_search(Time deadline, double client_share) {
                                [this, admitted_at = clock_.now()] { rpc_.note_search(clock_.now() - admitted_at); });
 }
 
+uint64_t Admission::search_traffic() const {
+  return counters_.searches_admitted +
+         rpc_.counters().received[static_cast<size_t>(transport::Priority::search)].messages;
+}
+
+bool Admission::pay_for_confirming() {
+  return peer_count() <= kFewInTheNetwork && !rpc_.is_congested() &&
+         rpc_.retries().spend(transport::RetryAccount::Odds::poor, static_cast<int>(peer_count() / 4));
+}
+
 bool Admission::is_quiet_enough_beside(size_t writes) const {
   return writes == 0 ||
          rpc_.congestion() <= std::max(kQueueForOneWrite / static_cast<int64_t>(writes), kQueueForManyWrites);

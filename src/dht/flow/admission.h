@@ -33,9 +33,7 @@ class Admission {
   // Call it before any work on a search. After a refusal the whole search must be answered `busy`. It waits only
   // for a queue that has just appeared, and never past the deadline.
   Task<Ticket> admit_search(Time deadline = Time::max(), double client_share = 1);
-  // For the part of an admitted search that follows its reads.
-  Ticket count_ending_search() { return Ticket::counted_in(searches_); }
-  // For a search that has read as much as a further one does. It is never refused.
+  // For further work of an admitted search. It is never refused.
   Ticket count_further_search() { return Ticket::counted_in(searches_); }
   // It may wait a few seconds for queues to shorten, so that a bulk publisher is slowed down and not sent errors.
   Task<Ticket> admit_write(Time deadline, double client_share = 1);
@@ -45,6 +43,10 @@ class Admission {
   bool holds_background_back() const;
   // The longest that a search waits just now, here or at many other peers.
   Duration queue() const { return std::max(rpc_.congestion(), rpc_.queue_delay()); }
+  // It grows while this peer makes or serves searches.
+  uint64_t search_traffic() const;
+  // Whether a search whose answers stay in doubt may be repeated with confirmations. If so, that has been paid for.
+  bool pay_for_confirming();
   size_t peer_count() const { return rpc_.pressure().peer_count(); }
   // Takes on only as many requests at once as the link can send in time. Zero is no limit.
   void limit_upload(uint64_t bytes_per_second) { upload_bytes_per_second_ = bytes_per_second; }

@@ -128,9 +128,15 @@ Task<Outcome<SearchAnswer>> Searcher::search(Query query) {
   Outcome<SearchAnswer> answer = co_await search_all(&query, &attempt, std::move(ticket));
   stopwatch.note("compared");
   // A peer that holds every range waits for nobody else, so its door would never see a search under way.
-  const dht::Ticket hearing = admission_.count_ending_search();
+  const dht::Ticket hearing = admission_.count_further_search();
   if (const std::vector<dht::Key> doubts = co_await query.proof->doubts(deadline - kTimeToAnswer); !doubts.empty()) {
     answer = without_doubts(std::move(answer), query, doubts);
+    // Among few peers, each restart unseats every jury and many holders at once, but only for a moment.
+    if (2 * (deadline - runtime_.clock.now()) > query.options.time_limit && admission_.pay_for_confirming()) {
+      attempt.proof = nullptr;
+      Outcome<SearchAnswer> confirmed = co_await search_all(&query, &attempt, dht::Ticket());
+      answer = confirmed || !answer ? std::move(confirmed) : std::move(answer);
+    }
     attempt.leftovers.clear();
   }
   stopwatch.note("answered");

@@ -1,11 +1,12 @@
 #include "search/records/cleanups.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace mosaic::search {
 namespace {
 
-// Clean-ups shorten the gap while searches wait less than this, and lengthen it otherwise.
+// Clean-ups shorten the gap while searches wait less than this or there are none, and lengthen it otherwise.
 constexpr Duration kUnnoticedQueue = 1ms;
 constexpr int kShorterPercent = 75;
 constexpr int kLongerPercent = 200;
@@ -65,7 +66,10 @@ Task<> Cleanups::begin_in_turn() {
   }
   while (!waiting_.empty()) {
     co_await Sleep(clock, std::max(waiting_.front().due, began_at_ + runtime_.random.jitter(gap_)) - clock.now());
-    const bool is_quiet = admission_.queue() < kUnnoticedQueue;
+    if (std::exchange(search_traffic_, admission_.search_traffic()) != admission_.search_traffic()) {
+      searched_at_ = clock.now();
+    }
+    const bool is_quiet = admission_.queue() < kUnnoticedQueue || clock.now() > searched_at_ + kRest;
     if (!begin_batch()) {
       co_await Sleep(clock, kRetry);
       continue;

@@ -46,6 +46,8 @@ class Cleanups {
   std::map<layout::Tag, size_t> counts_;
   Duration gap_{};
   Time began_at_ = Time::min();
+  uint64_t search_traffic_ = 0;
+  Time searched_at_{};
   TaskScope beginning_;
 };
 
