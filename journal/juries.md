@@ -248,7 +248,7 @@ We guessed at a teller on a thin line, and at hearings whose three juries must a
 | Late jurors are replaced only when a search waits for them | Under three times the load, hearings had grown from 3 to 26 datagrams of a peer's second, mostly for searches that were late anyway. | Not measured alone. |
 | But no later than 0.3 s after the first read | The first form was wrong. A search whose reads took all its time had none left for that or for rechecks, and was `busy`. | With one team of 16 peers dead, 7 of 20 seeds passed, and now all. That also needed a second panel to be paid for like a hedge. |
 | A hearing that puts over four answers in doubt is repeated at another panel, and a vote states what the juror was told, not its clock | After a power cut the time leaps, and a jury whose epoch ended just then passed that on before the leases had followed. | The first part alone took four restarted voters among 150 peers from 95.6% of searches complete to over 97%. |
-| Up to 32 peers repeat a doubtful search once, with confirmations, from the account's small purse | While 12 real peers restarted one by one, every jury and many holders were unseated together. A confirmed read had gone to another holder then, but a doubt was final. | 2 of 4 runs had failed, with 2 of 1,700 searches each. |
+| Up to 32 peers repeat a doubtful search once, with confirmations, from the account's small purse | While 12 real peers restarted one by one, every jury and many holders were unseated together. A confirmed read had gone to another holder then, but a doubt was final. | 2 of 4 runs had failed, with 2 of 1,700 searches each, and then 0 of 6. It also mends the first search after a founding, which had been `partial` and empty in 2 of 3 networks, and then in 0 of 30. Holders without a dated end are the likely cause of both. |
 
 Another model then [failed to break it](breaking-the-juries.md) on real peers.
 

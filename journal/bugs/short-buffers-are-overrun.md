@@ -17,8 +17,9 @@ Holders are suspended for their losses, and their returns fill the lines further
 | and losses raise the strain by the searches' lateness | 11, 23, 4 |
 | the same as a queue, which also stretches the wait before a hedge (**kept**) | 24, 28, 31 |
 | the same, twice as strongly | 9, 39, 53 |
+| the kept one, with grades and one request for a missing end after each progress | 17% of the peak on seed 1, where it had 68% |
 
-A run has 30 to 100 epochs, and small changes elsewhere move a seed's figure threefold.
+That last fall was not traced. A run has 30 to 100 epochs, and small changes elsewhere move a seed's figure threefold.
 
 **Cause.** A reply leaves as one burst, and those of several holders together are longer than the buffer, so their ends are lost. Only an end draws a receipt.
 So the asker hedged, and fetched each whole reply again. Asking for the missing end took the usual load from 75% of searches complete to 100%, its reads from 5,000 datagrams a second to 1,500, and the peak from 27 to between 36 and 59.
