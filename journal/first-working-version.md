@@ -75,3 +75,14 @@ The standard benchmark at `56abf27` and `2fd4f49` in turn, three runs each on a 
 | CPU a publish, ms | 20.0, 19.9, 21.4 | 14.3, 16.7, 16.2 |
 | hard recall@1 | 0.925, 0.934, 0.925 | 0.959, 0.965, 0.969 |
 | the preload, s | 3.2, 2.9, 3.8 | **5.3, 5.0, 5.8** |
+
+## With the new door, before the juries
+
+The standard benchmark on 16 peers, as medians of three runs in turn with `56abf27`:
+
+| | `56abf27` | then |
+| --- | --- | --- |
+| search p50, p99, ms | 1.9, 3.9 | **3.8, 6.6** |
+| CPU a search, ms | 11.5 | 8.3 |
+| datagrams a search | 276 | 79 |
+| hard recall@1 | 0.931 | 0.978 |
