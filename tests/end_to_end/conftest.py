@@ -1,8 +1,10 @@
 import ssl
 import subprocess
+from contextlib import ExitStack
 
 import numpy as np
 import pytest
+from internet import Internet
 
 from local_network import running_network
 
@@ -28,6 +30,12 @@ def new_network():
     """For tests that sync under names which others use too, since a name remembers its removals."""
     with running_network(5) as running:
         yield running
+
+
+@pytest.fixture
+def internet(tmp_path):
+    with ExitStack() as stack:
+        yield Internet(stack, tmp_path)
 
 
 @pytest.fixture

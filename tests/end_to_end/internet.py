@@ -1,10 +1,13 @@
 """A small Internet of network namespaces, with home routers. Nothing in it can reach this machine's own network."""
 
+import copy
+import ctypes
 import json
 import os
 import re
 import subprocess
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -13,6 +16,8 @@ from local_network import PROGRAM, wait_for
 HOME_ADDRESS = "192.168.1.2"
 # miniupnpd maps nothing unless it can report an address outside the reserved blocks. Peers never ask it for that.
 REPORTED_ADDRESS = "11.0.0.1"
+# Servers are in 198.51.100.0/24, and the tenants of farms in here.
+FARMLAND = "198.18.0.0/15"
 
 
 def is_possible():
@@ -27,6 +32,7 @@ class Machine:
         self.folder = folder
         self.token = None
         self.mapper = None
+        self.http = None
         folder.mkdir()
         self.pid = self._keep(["unshare", "--net", "sleep", "1h"]).pid
         own = Path("/proc/self/ns/net").readlink()
@@ -41,6 +47,7 @@ class Machine:
     def _inside(self, *command):
         environment = [f"PATH={os.environ['PATH']}:/usr/sbin", f"HOME={self.folder}"]
         environment += [f"MOSAIC_TOKEN={self.token}"] if self.token else []
+        environment += [f"MOSAIC_PEER=http://{self.http}"] if self.http else []
         return ["nsenter", f"--net=/proc/{self.pid}/ns/net", "env", "-i", *environment, *map(str, command)]
 
     def run(self, command, text=""):
@@ -48,6 +55,18 @@ class Machine:
 
     def output(self, command):
         return subprocess.check_output(self._inside(*command.split()), text=True)
+
+    def call(self, function):
+        """Runs it on a thread in this namespace, where the sockets that it opens stay."""
+
+        def entered():
+            with Path(f"/proc/{self.pid}/ns/net").open() as namespace:
+                if ctypes.CDLL(None).setns(namespace.fileno(), 0) != 0:
+                    raise OSError("cannot enter the namespace")
+            return function()
+
+        with ThreadPoolExecutor(1) as pool:
+            return pool.submit(entered).result()
 
     def mosaic(self, *arguments):
         return subprocess.run(self._inside(PROGRAM, *arguments), capture_output=True, text=True)
@@ -62,6 +81,7 @@ class Machine:
             return self._keep(self._inside(*command), stdout=log, stderr=log)
 
     def start_peer(self, *options):
+        options += ("--http", self.http) if self.http else ()
         self.peer = self.start(PROGRAM, "peer", "--data", self.folder / "data", "--machine", self.folder.name, *options)
 
     def status(self):
@@ -73,7 +93,7 @@ class Machine:
         wait_for(lambda: self.status().get("ready"), f"{self.folder.name} to be ready")
 
     def get(self, target):
-        command = self._inside("curl", "--silent", "--fail", f"http://127.0.0.1:7101{target}")
+        command = self._inside("curl", "--silent", "--fail", f"http://{self.http or '127.0.0.1:7101'}{target}")
         return json.loads(subprocess.run(command, capture_output=True, check=True).stdout)
 
     def drop_incoming(self, condition):
@@ -85,6 +105,26 @@ class Machine:
         self.run("nft flush chain ip router inward")
         if port:
             self.run(f"nft add rule ip router inward iifname eth0 udp dport {port} dnat to {HOME_ADDRESS}")
+
+    def thin_line(self, kbit_a_second, buffer_ms):
+        """For a router: its way out."""
+        self.run(f"tc qdisc replace dev eth0 root tbf rate {kbit_a_second}kbit burst 3000 latency {buffer_ms}ms")
+
+    def block_udp(self):
+        """For a router."""
+        self.run("nft add rule ip router passing ip protocol udp drop")
+
+    def limit_flows(self, size):
+        """For a router: it drops the UDP for which its table has no room. An idle flow ends after 30 s."""
+        rules = f"""
+            add set ip router flows {{
+                type ipv4_addr . inet_service . inet_service; flags dynamic; timeout 30s; size {size};
+            }}
+            add rule ip router passing iifname eth0 update @flows {{ ip saddr . udp sport . udp dport }} accept
+            add rule ip router passing oifname eth0 update @flows {{ ip daddr . udp dport . udp sport }} accept
+            add rule ip router passing ip protocol udp drop
+        """
+        self.run("nft -f -", rules)
 
     def let_in_hosts_called_from(self, port):
         """Makes a router a restricted cone, which does not look at a known host's port."""
@@ -171,30 +211,57 @@ class Internet:
         self._backbone.run(
             f"ip link add v{self._machines} up master switch type veth peer name eth0 netns {server.pid}"
         )
-        server.run(f"ip address add {server.address}/24 dev eth0")
         server.run("ip link set eth0 up")
+        self._give_address(server)
         self._servers.append(server)
         return server
 
-    def home(self, forwarded_port=None, keeps_ports=False):
+    def _give_address(self, server):
+        server.run(f"ip address add {server.address}/24 dev eth0")
+        server.run(f"ip route replace {FARMLAND} dev eth0")
+
+    def farm(self, addresses):
+        """A server for each of these addresses of FARMLAND. They start quickly, since they share one namespace."""
+        farm, tenants = self.server(), []
+        farm.run("ip -batch -", "".join(f"address add {address}/32 dev eth0\n" for address in addresses))
+        for number, address in enumerate(addresses):
+            tenant = copy.copy(farm)
+            tenant.address, tenant.http = address, f"127.0.0.1:{20000 + number}"
+            tenant.folder = farm.folder.with_name(f"{farm.folder.name}-{number}")
+            tenant.folder.mkdir()
+            tenants.append(tenant)
+        return tenants
+
+    def home(self, forwarded_port=None, keeps_ports=False, carrier=None):
         """A machine at HOME_ADDRESS. Its `router` loops nothing back, and may pick a new port for each destination."""
-        router = self.server()
+        router = self.machine_behind(carrier, "100.64.0.2") if carrier else self.server()
+        self._make_router(router, "192.168.1.1", keeps_ports)
+        router.forward(forwarded_port)
+        return self.machine_behind(router, HOME_ADDRESS)
+
+    def carrier(self):
+        """A provider's router, with the public `address` of the one home behind it."""
+        carrier = self.server()
+        self._make_router(carrier, "100.64.0.1", keeps_ports=False)
+        return carrier
+
+    def _make_router(self, router, gateway, keeps_ports):
+        router.gateway = gateway
         router.run("ip link add lan up address 02:00:00:00:00:01 type bridge mcast_snooping 0")
-        router.run("ip address add 192.168.1.1/24 dev lan")
+        router.run(f"ip address add {gateway}/24 dev lan")
         router.run("dd status=none of=/proc/sys/net/ipv4/ip_forward", "1")
         ports = "" if keeps_ports else "fully-random"
         rules = f"""
             table ip router {{
                 chain inward {{ type nat hook prerouting priority dstnat; }}
                 chain outward {{ type nat hook postrouting priority srcnat; oifname eth0 masquerade {ports}; }}
+                chain passing {{ type filter hook forward priority 0; }}
             }}
         """
         router.run("nft -f -", rules)
-        router.forward(forwarded_port)
         if keeps_ports:
             # Or a stranger's packet would take the port for the router itself.
             router.drop_incoming("ct state new")
-        return self.machine_behind(router, HOME_ADDRESS)
 
     def machine_behind(self, router, address):
         home = self._machine()
@@ -204,25 +271,38 @@ class Internet:
         router.run(f"ip link set v{self._machines} type bridge_slave hairpin on")
         home.run(f"ip address add {address}/24 dev eth0")
         home.run("ip link set eth0 up")
-        home.run("ip route add default via 192.168.1.1")
+        home.run(f"ip route add default via {router.gateway}")
         return home
+
+    def give_ipv6(self, home, servers):
+        """Native and unfiltered, between one home and these servers. Each gets an `address6`."""
+        home.router.run("dd status=none of=/proc/sys/net/ipv6/conf/all/forwarding", "1")
+        home.router.run("ip address add 2001:db8:1::ffff/64 dev eth0 nodad")
+        home.router.run("ip address add 2001:db8:2::1/64 dev lan nodad")
+        home.address6 = "2001:db8:2::2"
+        home.run(f"ip address add {home.address6}/64 dev eth0 nodad")
+        home.run("ip route add default via 2001:db8:2::1")
+        for number, server in enumerate(servers, 1):
+            server.address6 = f"2001:db8:1::{number}"
+            server.run(f"ip address add {server.address6}/64 dev eth0 nodad")
+            server.run("ip route replace 2001:db8:2::/64 via 2001:db8:1::ffff")
 
     def renumber(self, router):
         """As a provider does at night. The router forgets its mappings."""
         self._machines += 1
         router.run("ip address flush dev eth0")
         router.address = f"198.51.100.{self._machines}"
-        router.run(f"ip address add {router.address}/24 dev eth0")
+        self._give_address(router)
         # Or its neighbours would still deliver to the old address, for half a minute.
         for server in self._servers:
             server.run("ip neighbour flush dev eth0")
 
     def found(self, peers, *options):
-        """Returns the servers, ready, and the invite."""
-        servers = [self.server() for _ in range(peers)]
+        """Of a number of new servers, or of these. Returns the servers, ready, and the invite."""
+        servers = [self.server() for _ in range(peers)] if isinstance(peers, int) else peers
         first = servers[0]
         founding = first.mosaic(
-            "init", "--data", first.folder / "data", "--listen", f"{first.address}:7100", "--peers", peers
+            "init", "--data", first.folder / "data", "--listen", f"{first.address}:7100", "--peers", len(servers)
         )
         (invite,) = (word for word in founding.stdout.split() if word.startswith("mosaic1-"))
         for server in servers:

@@ -6,12 +6,11 @@ import shutil
 import subprocess
 import tempfile
 import time
-from contextlib import ExitStack
 from pathlib import Path
 
 import numpy as np
 import pytest
-from internet import HOME_ADDRESS, Internet, is_possible
+from internet import HOME_ADDRESS, is_possible
 
 from demo import wallpapers
 from local_network import PROGRAM, REPOSITORY, wait_for
@@ -19,12 +18,6 @@ from local_network import PROGRAM, REPOSITORY, wait_for
 pytestmark = pytest.mark.skipif(not is_possible(), reason="network namespaces need root, with the right to make them")
 
 NOBODY = 65534
-
-
-@pytest.fixture
-def internet(tmp_path):
-    with ExitStack() as stack:
-        yield Internet(stack, tmp_path)
 
 
 @pytest.fixture

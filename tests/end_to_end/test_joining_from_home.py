@@ -2,12 +2,11 @@
 
 import json
 import sys
-from contextlib import ExitStack
 from pathlib import Path
 
 import numpy as np
 import pytest
-from internet import HOME_ADDRESS, Internet, is_possible
+from internet import HOME_ADDRESS, is_possible
 
 from local_network import PROGRAM, wait_for
 
@@ -23,12 +22,6 @@ while True:
     request, client = server.recvfrom(12)
     server.sendto(struct.pack("!BBHI4sI", 0, 129, 0, 1, request[4:8], 2), client)
 """
-
-
-@pytest.fixture
-def internet(tmp_path):
-    with ExitStack() as stack:
-        yield Internet(stack, tmp_path)
 
 
 @pytest.fixture

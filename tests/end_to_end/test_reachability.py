@@ -1,11 +1,10 @@
 """Only a peer that strangers can reach holds copies."""
 
 import time
-from contextlib import ExitStack
 
 import numpy as np
 import pytest
-from internet import Internet, is_possible
+from internet import is_possible
 from system.marks import open_bug, require
 
 from local_network import wait_for
@@ -14,12 +13,6 @@ pytestmark = pytest.mark.skipif(not is_possible(), reason="network namespaces ne
 
 # The longest pause between two checks, and the time for which they must fail.
 SECONDS_TO_A_VERDICT = 45 + 30 + 10
-
-
-@pytest.fixture
-def internet(tmp_path):
-    with ExitStack() as stack:
-        yield Internet(stack, tmp_path)
 
 
 @pytest.fixture
