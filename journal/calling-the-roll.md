@@ -19,6 +19,7 @@ That replaced the [strays and their recapture](sounding-the-crowd.md). It first 
 
 **A wrong answer on the way.** Among 6,000 bare edits, 6 of 1,038 complete answers to a further edit lacked the original. In most, the few images that were read first were unlike the query, since two edits share little, so no verdict showed a crowd.
 Yet 53 to 60 of 88 lookups were full of near hits. Now half of them call the roll unless a strong copy is known, and a search whose copies all prove only `similar` reads on. Then none of 1,038 lacked it, on two of those three seeds and a new one. They read 31 to 33 records. That was without the exception for a strong copy, and the needless rolls then cost an overloaded simulated network half its goodput.
+That rule [made ordinary searches call the roll](bugs/ordinary-searches-call-the-roll.md), and one about packed lookups has replaced it.
 
 ## Finding the one best among 20,000
 

@@ -1,12 +1,12 @@
-# Ordinary searches call the roll (open)
+# Ordinary searches call the roll
 
-**This is the largest cost of the main job.** It came with the last changes to [the roll call](../calling-the-roll.md), one of which mended a wrong answer. Those were tried on crowds, and not on the ordinary mix.
+**This was the largest cost of the main job.** It came with the last changes to [the roll call](../calling-the-roll.md), one of which mended a wrong answer. Those were tried on crowds, and not on the ordinary mix.
 
 ## Where the time goes
 
 `bench/many_peers.py --peers 1440 --seconds 24` on 32 quiet cores, at 5c5bd257 and 0.6.0 in turn. The bare floor is 1.5 ms of CPU in a peer's second.
 
-| | 0.6.0 | now |
+| | 0.6.0 | with the bug |
 | --- | --- | --- |
 | search p50, ms | 11.2, 11.6, 9.3 | 12.4, 12.6, 12.4 |
 | p99 | 31, 37, 22 | 124, 140, 143 |
@@ -20,7 +20,7 @@ Among 360 peers, one run each, a build from before those changes had a p99 of 6.
 
 ## The cause
 
-A roll is now called if no strong copy is known and half of the lookups are full of near hits. In 311 ordinary searches there, 45 to 75% of the lookups nearly always were, since "near" is relative to a list's background.
+A roll was called if no strong copy was known and half of the lookups were full of near hits. In 311 ordinary searches there, 45 to 75% of the lookups nearly always were, since "near" is relative to a list's background.
 The searches that had been wrong had 60 to 68%. **So that share cannot tell them apart.** Another change calls a roll on one witness, and we did not separate the two.
 
 | ordinary searches, about | lookups rolled | records read | kB |
@@ -30,12 +30,23 @@ The searches that had been wrong had 60 to 68%. **So that share cannot tell them
 | a third | 24, or about 100 | 13 to 21 | 260 to 360 |
 | the rest | about 100 | 41 to 499 | 700 to 8,300 |
 
-## What to try
+## The cure
 
-Taking the rule out brings back the wrong answer, in 6 of 1,038 searches among 6,000 edits, so it stays.
+Taking the rule out brings back the wrong answer, in 6 of 1,038 searches among 6,000 edits. So we traced every lookup of 1,300 ordinary searches among 500 to 40,000 images, and of 820 for a picture with 300 to 6,000 edits.
+A measure must keep the two ranges apart:
 
-- Judge the near hits by their distance, and not by the background. The nearest of thousands of edits should be far nearer than a stranger.
-- Let a lookup's answer say how many postings are near. A crowd has thousands.
-- End a roll that was only a guess if its lists are short. That saves the records, but not the round.
+| share of a search's lookups whose last hit is | ordinary | among edits |
+| --- | --- | --- |
+| near: within half of the background | 33 to 93% | 44 to 98% |
+| close: within 0.4 of it, but at least 120 and at most 240 | 0 to 27% | 19 to 88% |
+| the same, weighed by how close | 0 to 5% | 7 to 53% |
+| **packed: within half of that** | **0 to 2%, and 5% in one search** | **7 to 62%** |
 
-No test shows it. One should bound the bytes of an ordinary search among a few thousand synthetic images.
+**A search now calls the roll without a verdict if a twentieth of its lookups are packed,** and then of those that end close. That replaced three shares of near lookups: a quarter, half and nine tenths, for different verdicts.
+The last had its own bug in store, since strangers reach it among 40,000 images. Half had also let a wrong answer through, at 44%. Faint crowds still need their witnesses.
+
+Among 1,080 images with the words of 360 peers, none of 368 ordinary searches called a roll. They read 3.2 records and 56 kB, where it had been 34 and a median of 273. All 366 searches among 6,000 edits had the original.
+
+**Not built:** a count of the near postings in each answer. It had looked the most promising, but a hot cluster has thousands too, and only a read of their rows would count them.
+
+`test_search_cost.py` bounds an ordinary search's records and bytes.

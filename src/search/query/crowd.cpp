@@ -17,6 +17,8 @@ constexpr double kLeastFilledShare = 0.25;
 constexpr double kLeastShareOfPicture = 0.5;
 // Other pictures with the query's frame or form fill most lookups. A copy shows in the rest, unless hardly any is left.
 constexpr double kLeastShareOfOthers = 0.9;
+// Strangers seldom pack a fiftieth of the lookups, and the edits of a much-copied picture pack a fourteenth or more.
+constexpr double kLeastPackedShare = 0.05;
 // One faint copy is pushed out of some of its lookups by strangers too.
 constexpr size_t kLeastWitnesses = 2;
 // Fewer may have a descriptor in common by chance.
@@ -152,20 +154,15 @@ Crowd::Step Crowd::next() {
 std::vector<size_t> Crowd::uncalled() const {
   // A takedown removes strangers too, so a few withheld images prove nothing.
   const bool is_proven = shortlist_.count_possible_copies() >= kFirstHits;
-  const size_t near = std::ranges::count_if(findings_, &Findings::is_all_near);
-  // The first few of a crowd may all prove unlike the query, if both are edits. So unless a strong copy has been found,
-  // half of the lookups suffice.
-  const bool is_in_doubt = verdicts_.count_above_any_part(kLeastFilledShare) == 0;
-  const bool are_near_ones_filled =
-      is_proven ? is_share(near, findings_.size(), kLeastFilledShare)
-                : (is_in_doubt || count_compared() >= kFirstHits) &&
-                      is_share(near, findings_.size(), is_in_doubt ? kLeastShareOfPicture : kLeastShareOfOthers);
+  // The first few of a crowd may all prove unlike the query, if both are edits, so this takes no verdict.
+  const size_t packed = std::ranges::count_if(findings_, &Findings::is_packed);
+  const bool is_plain = is_share(packed, findings_.size(), kLeastPackedShare);
   const auto is_filled = [&](const Findings& found) {
     const storage::Hit& last = found.hits.back();
     const bool ends_near = last.distance < found.limit_of_near() || found.closeness(last) > 0;
     const size_t withheld = std::ranges::count_if(
         found.hits, [this](const storage::Hit& hit) { return is_withheld(shortlist_.standing(hit.image)); });
-    if ((are_near_ones_filled && found.is_all_near()) ||
+    if ((is_plain && found.crowding() > 0) ||
         (is_proven && withheld >= kLeastWithheldHits && (ends_near || found.may_be_swamped()))) {
       return true;
     }
@@ -182,7 +179,7 @@ std::vector<size_t> Crowd::uncalled() const {
       positions.push_back(i);
     }
   }
-  const bool is_telling = rolled_ > 0 || is_proven || sharers_noted_ >= kFirstHits ||
+  const bool is_telling = rolled_ > 0 || is_plain || is_proven || sharers_noted_ >= kFirstHits ||
                           is_share(positions.size(), findings_.size(),
                                    sharers_noted_ < kLeastWitnesses ? kLeastShareOfPicture : kLeastFilledShare);
   return is_telling ? positions : std::vector<size_t>();
