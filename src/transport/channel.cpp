@@ -203,8 +203,9 @@ void Channel::receive(Address source, std::string_view datagram) {
     keyring_->note_answer(from.address, frame.papers == sample_of(keyring_->digest(), frame.call));
   }
   if (!is_from_guest) {
-    shared_clock_.hear(frame.sent_at);
+    shared_clock_.hear(from, frame.sent_at);
   }
+  frame.sent_at = std::clamp(frame.sent_at, Duration::zero(), shared_clock_.now());
   if (frame.ends_burst != 0 && frame.kind != FrameKind::hello) {
     tell_meter(from, frame);
   }
@@ -264,10 +265,10 @@ bool Channel::pass_level_check(Contact from, const Frame& frame, std::string_vie
     return frame.kind != FrameKind::other_level;
   }
   if (frame.kind == FrameKind::other_level) {
-    levels_->hear_refusal(from.address, frame.levels, release_name_in(payload));
+    levels_->hear_refusal(from, frame.levels, release_name_in(payload));
     return false;
   }
-  const bool is_admitted = levels_->admits(frame.levels);
+  const bool is_admitted = levels_->admits(from, frame.levels);
   if (!is_admitted && awaits_answer(frame)) {
     send(from, {.call = frame.call, .kind = FrameKind::other_level, .ends_burst = 1}, levels_->release());
   }

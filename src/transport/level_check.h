@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-#include "runtime/network.h"
+#include "transport/messages.h"
 
 namespace mosaic::transport {
 
@@ -32,9 +32,9 @@ class LevelCheck {
   virtual std::string_view release() const = 0;
 
   // Whether to read a frame with this stamp. It may teach this peer that a later level is open.
-  virtual bool admits(LevelStamp other) = 0;
+  virtual bool admits(Contact from, LevelStamp other) = 0;
   // A peer that this one called has not admitted it.
-  virtual void hear_refusal(Address from, LevelStamp other, std::string_view release) = 0;
+  virtual void hear_refusal(Contact from, LevelStamp other, std::string_view release) = 0;
   // Sentences about such a refusal, if it is recent.
   virtual std::optional<std::string> mismatch() const = 0;
 };

@@ -20,6 +20,7 @@ Horizon::Horizon(const Clock& clock, Store& store, transport::SharedClock& time)
   if (const auto note = store.notes().find(kNote); note != store.notes().end()) {
     // It is not yet `synced`, since the last run may have been killed before its sync.
     of_earlier_runs_ = noted_ = Duration(ByteReader(note->second).read<int64_t>());
+    time.recall(noted_);
   }
 }
 

@@ -275,7 +275,7 @@ Task<> Leases::exchange(Message message) {
   replier.unanswered_since.reset();
   replier.awaited_until = {};
   hear({to.address, reply->from}, answered.strain(), answered.load());
-  context_.network_clock.hear(answered.network_clock());
+  context_.network_clock.hear({to.address, reply->from}, answered.network_clock());
   replicas_.adopt(answered.newer());
   for (int i = 0; i < heartbeat.claims_size(); ++i) {
     Replica* replica = replicas_.at(from_wire(heartbeat.claims(i).range()), heartbeat.claims(i).epoch());
@@ -304,7 +304,7 @@ void Leases::hear(transport::Contact from, const wire::Strain& strain, const wir
 wire::HeartbeatReply Leases::answer(transport::Contact from, const wire::Heartbeat& heartbeat) {
   const Time now = context_.now();
   hear(from, heartbeat.strain(), heartbeat.load());
-  context_.network_clock.hear(heartbeat.network_clock());
+  context_.network_clock.hear(from, heartbeat.network_clock());
   Neighbour& caller = neighbours_.edit(from.incarnation, now);
   // A holder that can send but not receive stalls writes like a dead one, so it must count as silent.
   caller.heard = heartbeat.deaf() ? caller.heard : now;

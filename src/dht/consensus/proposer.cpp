@@ -56,6 +56,10 @@ bool is_half_unrestarted(const Config& config, const std::vector<wire::Vote>& vo
       (config.voter_count() + 1) / 2);
 }
 
+bool is_credible(const wire::Vote& vote, const transport::SharedClock& time) {
+  return time.is_credible(Duration(std::max({vote.told(), vote.horizon(), vote.promised_until(), vote.dropped_until()})));
+}
+
 // The quickest first.
 void add_stand_ins(wire::Edit& edit, const std::vector<wire::Vote>& votes, uint64_t bytes) {
   for (const wire::Vote& vote : votes) {
@@ -215,7 +219,7 @@ Task<std::vector<Proposer::Votes>> Proposer::run_phase(Phase phase) {
   Timer last_votes(context_.clock());
   const auto hear = [&](const std::optional<transport::Reply>& reply) {
     std::optional<Duration> left;
-    if (wire::Vote vote; reply && vote.ParseFromString(reply->body)) {
+    if (wire::Vote vote; reply && vote.ParseFromString(reply->body) && is_credible(vote, context_.rpc.shared_clock())) {
       votes.push_back(std::move(vote));
       left = phase.time_left(votes);
     }

@@ -144,15 +144,15 @@ class Replica {
   bool is_leftover() const { return copy_.is_leftover(); }
   void set_leftover(bool is_leftover) { copy_.set_leftover(is_leftover); }
   // Whether the copy, if there is one, may keep what the other holders have deleted and forgotten by this reading of
-  // the NetworkClock.
+  // the NetworkClock, or by that of its configuration.
   bool is_stale(int64_t network_seconds) const;
   // Whether it is known not to.
   bool is_young(int64_t network_seconds) const { return copy_stale_at() != 0 && !is_stale(network_seconds); }
   // By that clock, or zero if the copy has no date. Save the note after a change.
   int64_t copy_stale_at() const;
   void set_copy_stale_at(int64_t network_seconds) { noted_.set_copy_stale_at(network_seconds); }
-  // The latest such reading that it shows.
-  int64_t latest_date() const { return std::max(config_.planned_at, noted_.copy_current_at()); }
+  // This peer's own reading when it last dated the copy.
+  int64_t copy_dated_at() const { return noted_.copy_current_at(); }
   // Call it about once a second. Returns whether to save the note.
   bool tick(Time now, int64_t network_seconds, Duration deletions_kept_for);
 

@@ -237,7 +237,7 @@ std::optional<Replica> Replicas::carve(Range range) {
 }
 
 Replica& Replicas::install(Replica replica) {
-  context_.network_clock.hear(replica.latest_date());
+  context_.network_clock.advance_to(replica.copy_dated_at());
   const Config::Times& times = replica.config().times;
   context_.rpc.shared_clock().hear(std::max(times.told, times.promised_until - kLease));
   const Key first = replica.config().range.first;

@@ -63,6 +63,11 @@ std::vector<PeerInfo> AddressBook::remembered_peers() const {
   return found;
 }
 
+bool AddressBook::has_only(Address address) const {
+  const auto is_it = [address](Address known) { return known == address; };
+  return std::ranges::all_of(contacts_, is_it) && std::ranges::all_of(remembered_, is_it);
+}
+
 void AddressBook::save_soon() {
   const Time due = last_saved_ + (has_saved_enough() ? save_gap_ : kShortestSaveGap);
   if (!save_timer_.pending() || due < save_due_) {

@@ -25,6 +25,9 @@ class AddressBook : public Partners {
   // set.
   std::vector<PeerInfo> remembered_peers() const;
 
+  // Among its contacts and the addresses that it remembers.
+  bool has_only(Address address) const;
+
   // Call it when the peers have changed.
   void save_soon();
 

@@ -48,6 +48,7 @@ Directory::Directory(Runtime& runtime, transport::Rpc& rpc, Gossip& gossip, cons
                      std::vector<Address> contacts, bool client_only, Level level)
     : clock_(runtime.clock),
       rpc_(rpc),
+      gossip_(gossip),
       peers_(runtime, gossip, self, level, client_only, [this] { addresses_.save_soon(); }),
       routes_(gossip),
       addresses_(runtime, peers_, std::move(contacts)) {
@@ -177,6 +178,12 @@ void Directory::absorb(std::string_view description) {
 std::optional<PeerInfo> Directory::peer(PeerId id) const {
   const PeerRow* row = peers_.find(id);
   return row != nullptr ? std::optional(row->info) : std::nullopt;
+}
+
+bool Directory::knows_only(Address address) const {
+  return addresses_.has_only(address) && peers_.rows().ascend({}, [&](const PeerRow& row) {
+    return row.info.id == self().id || row.info.address == address;
+  });
 }
 
 bool Directory::is_gone(PeerId id) const {

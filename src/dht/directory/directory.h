@@ -85,6 +85,10 @@ class Directory {
   // Up to `count` distinct peers.
   std::vector<PeerInfo> random_peers(size_t count) const { return peers_.sample(count); }
 
+  // See Gossip::caught_up.
+  bool has_caught_up() const { return gossip_.caught_up(); }
+  // Whether this peer has never heard of any other holder than the one at that address.
+  bool knows_only(Address address) const;
   // See AddressBook::remembered_peers.
   std::vector<PeerInfo> remembered_peers() const { return addresses_.remembered_peers(); }
 
@@ -104,6 +108,7 @@ class Directory {
 
   Clock& clock_;
   transport::Rpc& rpc_;
+  Gossip& gossip_;
   PeerTable peers_;
   RouteTable routes_;
   LiveRoutes live_routes_{clock_, routes_};

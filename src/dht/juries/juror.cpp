@@ -20,7 +20,7 @@ Juror::Juror(transport::Rpc& rpc, JurySeats& seats) : time_(rpc.shared_clock()),
 }
 
 Task<> Juror::take_telling(Summons summons, std::function<void(std::string)> reply) {
-  if (co_await seats_.remember(summons.to_tell)) {
+  if (time_.is_credible(summons.to_tell) && co_await seats_.remember(summons.to_tell)) {
     time_.hear(summons.to_tell);
     told_ = std::max(told_, summons.to_tell);
     if (summons.about != Incarnation::unknown) {

@@ -36,8 +36,10 @@ Teller::Teller(Runtime& runtime, transport::Rpc& rpc, const Directory& directory
 }
 
 void Teller::note_told(Duration time) {
-  told_ = std::max(told_, time);
-  context_.rpc.shared_clock().hear(time);
+  if (context_.rpc.shared_clock().is_credible(time)) {
+    told_ = std::max(told_, time);
+    context_.rpc.shared_clock().hear(time);
+  }
 }
 
 void Teller::take(transport::Request request) {

@@ -361,7 +361,7 @@ Task<std::optional<wire::Successors>> Reconfigurer::plan(Config config, Wish wis
   loads_.note_repair(*replica, next.value_or(config));
   wire::Successors value = as_value(next.value_or(config));
   value.mutable_configs(0)->set_epoch(config.epoch + 1);
-  value.mutable_configs(0)->set_planned_at(context_.network_clock.seconds());
+  value.mutable_configs(0)->set_planned_at(std::max(context_.network_clock.seconds(), heard.latest_reading()));
   co_return value;
 }
 

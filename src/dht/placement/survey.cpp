@@ -23,6 +23,14 @@ std::vector<PeerInfo> Survey::answered() const {
   return peers;
 }
 
+int64_t Survey::latest_reading() const {
+  int64_t latest = 0;
+  for (const std::optional<wire::SurveyReply>& reply : replies) {
+    latest = std::max(latest, reply ? reply->network_clock() : 0);
+  }
+  return latest;
+}
+
 bool Survey::is_quorum(const Config& config) const {
   std::vector<Assent> assents;
   for (const std::optional<wire::SurveyReply>& reply : replies) {
@@ -188,7 +196,7 @@ Task<Survey> Surveyor::survey(Config config, std::optional<Duration> grace) {
       context_, replicas_.contacts(config), method::kSurvey, to_wire(config).SerializeAsString(),
       context_.neighbours.stretch(kSurveyTimeout), is_enough, grace);
   for (const wire::SurveyReply& reply : replies) {
-    context_.network_clock.hear(reply.network_clock());
+    context_.network_clock.hear(from_wire(reply.peer()).contact(), reply.network_clock());
     replicas_.adopt(reply.newer());
   }
   if (replicas_.at(config) != nullptr) {

@@ -14,6 +14,8 @@ struct Survey {
   std::vector<std::optional<wire::SurveyReply>> replies;
 
   std::vector<PeerInfo> answered() const;
+  // Of the NetworkClock. One member may have outlasted all others, so its word counts for its own range.
+  int64_t latest_reading() const;
   // Whether their votes would settle a phase of Paxos.
   bool is_quorum(const Config& config) const;
   // As if those that hesitate had not answered.

@@ -191,6 +191,8 @@ struct Muster::Round {
   uint64_t highest_root = 0;
   Era highest_era = 0;
   Duration horizon{};
+  // Of the NetworkClock. One survivor may have outlasted all others, so its word counts for this muster.
+  int64_t latest_reading = 0;
   std::map<PeerId, Report> reports;
   std::map<Range, Known> known;
   std::map<Range, std::map<uint64_t, Copies>> copies;
@@ -246,9 +248,8 @@ wire::MusterReply Muster::answer(const wire::Muster& question) {
   if (question.invitation() != 0) {
     replicas_.lineage().accept_invitation(question.invitation());
   }
-  context_.network_clock.hear(question.network_clock());
   wire::MusterReply reply;
-  reply.set_network_clock(context_.network_clock.seconds());
+  reply.set_network_clock(std::max(context_.network_clock.seconds(), question.network_clock()));
   reply.set_highest_root(replicas_.lineage().highest_recovery_root());
   *reply.mutable_peer() = to_wire(context_.self);
   note_highest_era();
@@ -335,7 +336,7 @@ std::vector<transport::Contact> Muster::not_yet_asked(const Round& round) const 
 
 Task<> Muster::ask(transport::Contact contact, Round* round) {
   wire::Muster question = round->question;
-  question.set_network_clock(context_.network_clock.seconds());
+  question.set_network_clock(std::max(context_.network_clock.seconds(), round->latest_reading));
   const Duration timeout = round->timeout;
   if (round->asked.insert(contact.address).second) {
     round->absent[contact.address] = contact;
@@ -354,7 +355,7 @@ Task<> Muster::ask(transport::Contact contact, Round* round) {
                            &Address::unpack);
     round->highest_era = std::max(round->highest_era, static_cast<Era>(reply->highest_era()));
     round->horizon = std::max(round->horizon, Duration(reply->horizon()));
-    context_.network_clock.hear(reply->network_clock());
+    round->latest_reading = std::max(round->latest_reading, reply->network_clock());
     round->highest_root = std::max(round->highest_root, reply->highest_root());
     Round::Report& report = round->reports[peer.id];
     if (question.from() == 0) {

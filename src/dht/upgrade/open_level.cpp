@@ -53,9 +53,20 @@ Task<> OpenLevel::make_durable() {
   }
 }
 
-bool OpenLevel::admits(transport::LevelStamp other) {
+bool OpenLevel::believes(transport::Contact from, transport::LevelStamp other) {
+  if (other.open > std::max(kFirstLevel, noted_)) {
+    return claims_->hear_claim(from, other.open, stamp().speaks(other.open));
+  }
+  // Guests have no say.
+  if (other.open != 0) {
+    claims_->hear_denial(from);
+  }
+  return true;
+}
+
+bool OpenLevel::admits(transport::Contact from, transport::LevelStamp other) {
   const Level open = open_beside(other);
-  if (!stamp().speaks(open)) {
+  if (!believes(from, other) || !stamp().speaks(open)) {
     return false;
   }
   heard_ = std::max(heard_, other.open);
@@ -63,21 +74,29 @@ bool OpenLevel::admits(transport::LevelStamp other) {
   return other.speaks(open);
 }
 
-void OpenLevel::hear_refusal(Address from, transport::LevelStamp other, std::string_view release) {
+void OpenLevel::hear_refusal(transport::Contact from, transport::LevelStamp other, std::string_view release) {
   // The other peer may only have had to hear of the level.
-  if (admits(other)) {
+  if (admits(from, other)) {
     return;
   }
   const Level open = open_beside(other);
-  last_refusal_ = stamp().speaks(open)
-                      ? fmt::format(
-                            "The peer at {} runs Mosaic {}, which is too {} for this network. It needs a "
-                            "version that speaks level {}, such as {}.",
-                            from.text(), release, fault_of(other, open), open, release_.name)
-                      : describe_own_need(open, other.speaks(open) ? release : "");
+  const bool is_believed = believes(from, other);
+  if (!is_believed) {
+    last_refusal_ = fmt::format(
+        "The peer at {} runs Mosaic {}, and says that the network is at level {}, which others do not confirm. Either "
+        "that peer is broken, or this one needs a version that speaks that level.",
+        from.address.text(), release, open);
+  } else if (stamp().speaks(open)) {
+    last_refusal_ = fmt::format(
+        "The peer at {} runs Mosaic {}, which is too {} for this network. It needs a version that speaks level {}, "
+        "such as {}.",
+        from.address.text(), release, fault_of(other, open), open, release_.name);
+  } else {
+    last_refusal_ = describe_own_need(open, other.speaks(open) ? release : "");
+  }
   const Time now = runtime_.clock.now();
   refusal_counts_until_ = now + transport::Versions::kMemory;
-  if (open > release_.highest) {
+  if (is_believed && open > release_.highest) {
     why_too_old_ = last_refusal_;
   } else if (now >= next_warning_) {
     next_warning_ = now + kWarningInterval;

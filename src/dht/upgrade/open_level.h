@@ -4,6 +4,7 @@
 
 #include "dht/release.h"
 #include "dht/store.h"
+#include "dht/upgrade/level_claims.h"
 #include "runtime/runtime.h"
 #include "transport/rpc.h"
 
@@ -18,6 +19,9 @@ class OpenLevel final : public transport::LevelCheck {
   OpenLevel& operator=(const OpenLevel&) = delete;
   ~OpenLevel() override { rpc_.check_levels(nullptr); }
 
+  // Call it before returning to the event loop.
+  void consult(const Directory& directory) { claims_.emplace(runtime_.clock, directory); }
+
   // The latest level whose formats this peer may write and send. It is durable.
   Level get() const { return durable_; }
   // `get` follows once the disk has taken it. REQUIRES: this release speaks the level.
@@ -29,12 +33,14 @@ class OpenLevel final : public transport::LevelCheck {
     return {std::max(durable_, heard_), release_.lowest, release_.highest};
   }
   std::string_view release() const override { return release_.name; }
-  bool admits(transport::LevelStamp other) override;
-  void hear_refusal(Address from, transport::LevelStamp other, std::string_view release) override;
+  bool admits(transport::Contact from, transport::LevelStamp other) override;
+  void hear_refusal(transport::Contact from, transport::LevelStamp other, std::string_view release) override;
   std::optional<std::string> mismatch() const override;
 
  private:
   Task<> make_durable();
+  // Whether the other peer's open level is known here, or is to be believed.
+  bool believes(transport::Contact from, transport::LevelStamp other);
   Level open_beside(transport::LevelStamp other) const { return std::max({kFirstLevel, noted_, other.open}); }
   // `example` is a release that speaks the level, or empty.
   std::string describe_own_need(Level open, std::string_view example) const;
@@ -48,6 +54,7 @@ class OpenLevel final : public transport::LevelCheck {
   Level durable_ = kFirstLevel;
   // It is durable at another peer. Frames tell it at once, since they may pass on what that peer wrote.
   Level heard_ = kFirstLevel;
+  std::optional<LevelClaims> claims_;
   std::optional<std::string> why_too_old_;
   std::string last_refusal_;
   Time refusal_counts_until_ = Time::min();

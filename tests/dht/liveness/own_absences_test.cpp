@@ -12,7 +12,7 @@ class Absences : public ::testing::Test {
     MemoryStore store(world.clock(), disk);
     NetworkClock network_clock(world.clock(), store);
     OwnAbsences absences(network_clock, store);
-    network_clock.hear(network_clock.seconds() + (away / 1s));
+    network_clock.advance_to(network_clock.seconds() + (away / 1s));
     absences.tick();
     world.run_for(1min);
     network_clock.save_if_due();
