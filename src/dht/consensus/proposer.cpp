@@ -57,7 +57,8 @@ bool is_half_unrestarted(const Config& config, const std::vector<wire::Vote>& vo
 }
 
 bool is_credible(const wire::Vote& vote, const transport::SharedClock& time) {
-  return time.is_credible(Duration(std::max({vote.told(), vote.horizon(), vote.promised_until(), vote.dropped_until()})));
+  return time.is_credible(
+      Duration(std::max({vote.told(), vote.horizon(), vote.promised_until(), vote.dropped_until()})));
 }
 
 // The quickest first.
