@@ -8,6 +8,7 @@
 #include "members/cut_claim.h"
 #include "members/invite_book.h"
 #include "members/roll.h"
+#include "relay/hop.h"
 #include "search/guests/deputy.h"
 #include "search/guests/guest_guard.h"
 #include "search/records/absorb.pb.h"
@@ -38,6 +39,7 @@ constexpr std::array kOpenToAll{dht::kFetchMethod.id,
                                 method::kMakeup.id,
                                 index::kListWordsMethod.id,
                                 Roll::kCheckIn.id,
+                                relay::kAskForSeat.id,
                                 kAskAge,
                                 kPing,
                                 kReport};

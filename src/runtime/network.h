@@ -52,7 +52,7 @@ class Network {
   using Receiver = std::function<void(Address from, std::string_view datagram)>;
 
   virtual ~Network() = default;
-  // Sends `datagrams` cut into pieces of kMaxDatagramBytes, of which only the last may be shorter. Never blocks.
+  // Sends `datagrams` in pieces of kMaxDatagramBytes (but see relayed.h). Only the last may be shorter. Never blocks.
   virtual void send(Address to, std::string_view datagrams) = 0;
   // An empty receiver discards what arrives.
   virtual void set_receiver(Receiver receiver) = 0;

@@ -29,6 +29,8 @@ void Callee::receive(Contact from, const Frame& frame, std::string_view payload)
     return;
   }
   const Time arrived = now - runtime_.network.waited();
+  // A client may have changed its relay, or its router its port.
+  exchange->caller = from.address;
   exchange->patient = frame.patient != 0;
   exchange->stamp_offset = frame.stamp - stamp_of(arrived);
   if (frame.kind == FrameKind::request) {

@@ -175,7 +175,7 @@ void Cluster::start(Peer& peer, size_t founding_peers, std::vector<Address> invi
   options.dht.contacts = std::move(invite);
   note(fmt::format("{} starts", peer.name()));
   peer.host.clock().set_cost_of_reading(1us);
-  peer.node.emplace(peer.host.runtime(), options);
+  peer.node.emplace(peer.runtime ? *peer.runtime : peer.host.runtime(), options);
 }
 
 void Cluster::stop(Peer& peer, bool power_lost) {

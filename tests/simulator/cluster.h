@@ -49,6 +49,8 @@ struct Peer {
   Time misjudges_leases_until = Time::min();
   // For its next start.
   dht::Release release;
+  // What its node runs on, if not its host's.
+  std::optional<Runtime> runtime;
   std::optional<search::Node> node;
   // Requests to this run, which end with it.
   TaskScope requests;

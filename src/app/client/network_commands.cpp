@@ -49,6 +49,9 @@ std::string describe_status(Json status) {
   line("peer", fmt::format("{} at {}, on machine {}{}", shown(status["id"]), shown(status["address"]),
                            shown(status["machine"]), status["client_only"] == true ? ", client only" : ""));
   line("reachability", shown(status["reachability"]["explanation"]));
+  if (status["relay"].is_string()) {
+    line("relay", shown(status["relay"]));
+  }
   line("network", fmt::format("{}; {} in progress here", counted(status["peers"], "peer"),
                               counted(status["repairs_in_progress"], "repair")));
   line("vocabulary", fmt::format("{} after {} and {}; {} in progress here; digest {}", counted(words["words"], "word"),

@@ -18,12 +18,15 @@ class Duties;
 
 namespace mosaic::app {
 
+class Relaying;
+
 // What the routes act on.
 struct Site {
   Runtime& runtime;
   search::Node& node;
   members::Duties& members;
   Probes& probes;
+  const Relaying& relaying;
   HealthWatch& health;
   ImageReader& images;
   search::NodeOptions options;

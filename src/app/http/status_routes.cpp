@@ -10,6 +10,7 @@
 #include "app/http/json.h"
 #include "app/http/routes.h"
 #include "app/peer/door.h"
+#include "app/peer/relaying.h"
 #include "app/version.h"
 #include "dht/directory/directory.h"
 #include "dht/juries/hearings.h"
@@ -188,6 +189,9 @@ std::optional<std::string_view> kind_of_datagram(size_t first_byte) {
   if (first_byte == transport::kWireVersion || (first_byte & kPatientBit) != 0) {
     return std::nullopt;
   }
+  if (first_byte == kRelayedMark) {
+    return "relayed";
+  }
   return first_byte == members::kLobbyMark ? "lobby" : first_byte == kKnockMark ? "knock" : "version";
 }
 
@@ -211,6 +215,15 @@ void add_datagram_metrics(Metrics& metrics, const transport::Counters& rpc, std:
   metrics.add("mosaic_datagrams_sent_total", "To other peers, of all methods and other kinds.", all);
   metrics.add("mosaic_port_datagrams_sent_total", "As the peer's socket counts them.",
               std::reduce(at_port.begin(), at_port.end()));
+}
+
+void add_relay_metrics(Metrics& metrics, const relay::Relay& relay) {
+  metrics.add("mosaic_relay_clients", "Clients that have a seat at this relay.", relay.clients());
+  metrics.add("mosaic_relay_bytes_total", "Passed on for them and back.", relay.counters().bytes);
+  metrics.add("mosaic_relay_over_quota_total", "Their datagrams that were dropped for it.",
+              relay.counters().over_quota);
+  metrics.add("mosaic_relay_unlisted_total", "Those dropped since no listed peer was at the far end.",
+              relay.counters().unlisted);
 }
 
 void add_network_metrics(Metrics& metrics, search::Node& node) {
@@ -313,6 +326,7 @@ Reply get_status(Call call) {
   const index::IndexStatus words = node.index().status();
   const storage::StoreTotals store = node.store().totals();
   const Reachability& reachability = site.probes.reachability();
+  const std::optional<Address> relay = site.relaying.used_relay();
   const ProcessUsage usage = ProcessUsage::now();
   Json answer = {{"ready", status.ready},
                  {"peers", node.dht().directory().peer_count()},
@@ -339,6 +353,7 @@ Reply get_status(Call call) {
                  {"machine", site.options.dht.machine},
                  {"region", site.options.dht.region},
                  {"client_only", site.options.dht.client_only},
+                 {"relay", relay ? Json(relay->text()) : Json()},
                  {"publisher", search::to_hex(bytes_of(node.publisher().id()))},
                  {"reads_pictures", site.images.reads_pictures()},
                  {"reachability",
@@ -379,6 +394,9 @@ Reply get_metrics(Call call) {
   add_phase_metrics(metrics, "mosaic_publish_phases_total", call.site.node.publisher().phase_times());
   add_last_read_metrics(metrics, call.site.node.dht());
   add_index_metrics(metrics, call.site.node);
+  if (const relay::Relay* relay = call.site.relaying.own_relay()) {
+    add_relay_metrics(metrics, *relay);
+  }
   co_return HttpResponse{.media_type = "text/plain; version=0.0.4; charset=utf-8", .body = metrics.text()};
 }
 

@@ -17,6 +17,7 @@
 #include "app/peer/membership.h"
 #include "app/peer/publisher_key_file.h"
 #include "app/peer/reach_watch.h"
+#include "app/peer/relaying.h"
 #include "app/peer/secret_files.h"
 #include "app/peer/turned_away.h"
 #include "app/release.h"
@@ -392,7 +393,8 @@ std::optional<NextRun> run_once(PeerSettings settings, bool stands_by, Router& r
   transport::Versions versions(runtime, credentials.door_key, {.release = options.dht.release.name});
   Door door(runtime.network, versions);
   Knocks knocks(runtime, process.io(), door, credentials.door_key, versions);
-  Runtime node_runtime = on_network(runtime, standby_port ? *standby_port : door.for_node());
+  RelayPorts relay_ports(runtime.clock, standby_port ? *standby_port : door.for_node(), settings);
+  Runtime node_runtime = on_network(runtime, relay_ports.for_node());
   members::Member member(node_runtime, papers);
   door.recognise_callers(member);
   options.keyring = &member;
@@ -405,6 +407,7 @@ std::optional<NextRun> run_once(PeerSettings settings, bool stands_by, Router& r
   };
   members::Duties duties(member, {runtime, node.rpc(), node.dht(), node.store(), options.dht.contacts, meet});
   node.rpc().check_versions(&versions);
+  const Relaying relaying(process, relay_ports, node, settings);
   Probes probes(runtime, node, options.dht);
   HealthWatch health(runtime, node, options.dht);
   if (!must_be_reached || (!stands_by && place.is_known() && is_awaited(node, membership))) {
@@ -439,6 +442,7 @@ std::optional<NextRun> run_once(PeerSettings settings, bool stands_by, Router& r
            node,
            duties,
            probes,
+           relaying,
            health,
            images,
            options,

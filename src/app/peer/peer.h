@@ -19,6 +19,7 @@ struct PeerSettings {
   std::string advertise;
   bool advertise_is_from_config_file = false;
   bool no_port_mapping = false;
+  bool no_relay = false;
   std::string http;
   std::vector<std::string> http_names;
   std::string public_http;

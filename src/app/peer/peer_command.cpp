@@ -166,6 +166,7 @@ void add_address_options(CLI::App& command, PeerSettings& settings) {
                   "Where other peers reach this one (default: --listen, or for 0.0.0.0 where they see it)")
       ->type_name("HOST:PORT");
   command.add_flag("--no-port-mapping", settings.no_port_mapping, "Never ask the router for a port by UPnP or NAT-PMP");
+  command.add_flag("--no-relay", settings.no_relay, "Neither ask through a relay, nor be one");
   command
       .add_option("--http", settings.http,
                   "Address of the web page and the API (default: 127.0.0.1, on the port after --listen's)")

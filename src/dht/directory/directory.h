@@ -71,6 +71,7 @@ class Directory {
   void declare_refilling(bool is_refilling) { peers_.declare_refilling(is_refilling); }
   void declare_taking_writes_though_full(bool does) { peers_.declare_taking_writes_though_full(does); }
   void declare_area(uint32_t area) { peers_.declare_area(area); }
+  void declare_relaying(std::optional<Ipv6Host> ipv6_host) { peers_.declare_relaying(ipv6_host); }
   void declare_owing_records(bool owes) { peers_.declare_owing_records(owes); }
   // See PeerTable::stop_disputing.
   void stop_disputing() { peers_.stop_disputing(); }

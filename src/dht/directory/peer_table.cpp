@@ -31,10 +31,18 @@ enum Flag : uint8_t {
 constexpr char kPartTime = 1;
 constexpr char kRefilling = 2;
 constexpr char kTakesWritesThoughFull = 4;
+constexpr char kRelays = 8;
+constexpr char kIpv6HostFollows = 16;
 
 char tail_flags(const PeerRow& row) { return row.tail ? row.tail->bytes.front() : char{0}; }
 
-boost::intrusive_ptr<const FactTail> own_tail(char flags) { return flags != 0 ? new FactTail({&flags, 1}) : nullptr; }
+boost::intrusive_ptr<const FactTail> own_tail(char flags, std::optional<Ipv6Host> ipv6_host = std::nullopt) {
+  std::string tail(1, static_cast<char>(ipv6_host ? flags | kIpv6HostFollows : flags & ~kIpv6HostFollows));
+  if (ipv6_host) {
+    append(tail, *ipv6_host);
+  }
+  return tail.front() != 0 ? new FactTail(tail) : nullptr;
+}
 
 uint8_t flags_of(const PeerRow& row) {
   const Condition& is = row.condition;
@@ -84,6 +92,15 @@ bool PeerRow::is_part_time() const { return (tail_flags(*this) & kPartTime) != 0
 bool PeerRow::is_refilling() const { return (tail_flags(*this) & kRefilling) != 0; }
 
 bool PeerRow::refuses_writes() const { return condition.full && (tail_flags(*this) & kTakesWritesThoughFull) == 0; }
+
+bool PeerRow::relays() const { return (tail_flags(*this) & kRelays) != 0; }
+
+std::optional<Ipv6Host> PeerRow::ipv6_host() const {
+  ByteReader reader(tail_of(*this));
+  const bool follows = (reader.read<char>() & kIpv6HostFollows) != 0;
+  const auto host = reader.read<Ipv6Host>();
+  return follows && reader.ok() ? std::optional(host) : std::nullopt;
+}
 
 std::string PeerRow::fact() const {
   std::string out;
@@ -356,15 +373,23 @@ void PeerTable::declare_area(uint32_t area) {
   }
 }
 
+void PeerTable::declare_relaying(std::optional<Ipv6Host> ipv6_host) {
+  if (!client_only_) {
+    declare_tail(static_cast<char>(tail_flags(*find(self_.id)) | kRelays), ipv6_host);
+  }
+}
+
 void PeerTable::declare_in_tail(char flag, bool is_set) {
-  if (client_only_) {
-    return;
+  if (const PeerRow* own = find(self_.id); !client_only_ && ((tail_flags(*own) & flag) != 0) != is_set) {
+    declare_tail(static_cast<char>(tail_flags(*own) ^ flag), own->ipv6_host());
   }
-  if (PeerRow own = *find(self_.id); ((tail_flags(own) & flag) != 0) != is_set) {
-    own.tail = own_tail(static_cast<char>(tail_flags(own) ^ flag));
-    ++own.stamp;
-    store(own);
-  }
+}
+
+void PeerTable::declare_tail(char flags, std::optional<Ipv6Host> ipv6_host) {
+  PeerRow own = *find(self_.id);
+  own.tail = own_tail(flags, ipv6_host);
+  ++own.stamp;
+  store(own);
 }
 
 void PeerTable::change_own_condition(const std::function<void(Condition&)>& change) {

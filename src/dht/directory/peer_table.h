@@ -20,6 +20,7 @@
 #include "dht/gossip/gossip.h"
 #include "dht/peer_info.h"
 #include "dht/release.h"
+#include "runtime/ipv6.h"
 #include "runtime/runtime.h"
 
 namespace mosaic::dht {
@@ -78,6 +79,9 @@ struct PeerRow {
   bool is_refilling() const;
   // A peer is full some time before that.
   bool refuses_writes() const;
+  // It passes on clients' datagrams, and may take them at an IPv6 address too.
+  bool relays() const;
+  std::optional<Ipv6Host> ipv6_host() const;
   // See Directory::is_out.
   bool is_out() const { return (gone() && !condition.leaving) || condition.slow; }
   RingOrder order() const { return {static_cast<uint64_t>(info.id), 0}; }
@@ -117,6 +121,7 @@ class PeerTable : public Topic {
   void declare_refilling(bool is_refilling);
   void declare_taking_writes_though_full(bool does);
   void declare_area(uint32_t area);
+  void declare_relaying(std::optional<Ipv6Host> ipv6_host);
   void forget_long_gone();
   // For a client whose news nobody believes. Of two runs of a peer, it then takes the one that it hears of last.
   void stop_disputing() { disputes_ = false; }
@@ -187,6 +192,7 @@ class PeerTable : public Topic {
   void dispute(PeerId id);
   void store(const PeerRow& row);
   void declare_in_tail(char flag, bool is_set);
+  void declare_tail(char flags, std::optional<Ipv6Host> ipv6_host);
   void change_own_condition(const std::function<void(Condition&)>& change);
 
   Runtime& runtime_;

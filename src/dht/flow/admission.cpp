@@ -62,8 +62,9 @@ bool Admission::is_one_of_few(size_t running) const {
 }
 
 bool Admission::fills_upload(size_t requests, uint64_t bytes_per_second_each) const {
-  return upload_bytes_per_second_ != 0 &&
-         requests >= std::max<uint64_t>(upload_bytes_per_second_ / bytes_per_second_each, 1);
+  return std::ranges::any_of(std::array{upload_bytes_per_second_, relayed_bytes_per_second_}, [&](uint64_t limit) {
+    return limit != 0 && requests >= std::max<uint64_t>(limit / bytes_per_second_each, 1);
+  });
 }
 
 bool Admission::has_room_for_search(double client_share) const {

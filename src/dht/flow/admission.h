@@ -50,6 +50,8 @@ class Admission {
   size_t peer_count() const { return rpc_.pressure().peer_count(); }
   // Takes on only as many requests at once as the link can send in time. Zero is no limit.
   void limit_upload(uint64_t bytes_per_second) { upload_bytes_per_second_ = bytes_per_second; }
+  // The same again, for as long as a relay's quota bounds this peer too.
+  void limit_relayed(uint64_t bytes_per_second) { relayed_bytes_per_second_ = bytes_per_second; }
   uint64_t upload_limit() const { return upload_bytes_per_second_; }
 
   const Counters& counters() const { return counters_; }
@@ -76,6 +78,7 @@ class Admission {
   size_t waiting_removals_ = 0;
   WriteWindow window_;
   uint64_t upload_bytes_per_second_ = 0;
+  uint64_t relayed_bytes_per_second_ = 0;
   Counters counters_;
 };
 

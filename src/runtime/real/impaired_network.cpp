@@ -2,6 +2,8 @@
 
 #include <random>
 
+#include "runtime/relayed.h"
+
 namespace mosaic::real {
 
 void ImpairedNetwork::send(Address to, std::string_view datagrams) {
@@ -10,11 +12,11 @@ void ImpairedNetwork::send(Address to, std::string_view datagrams) {
     return;
   }
   std::string surviving;
-  for (size_t offset = 0; offset < datagrams.size(); offset += kMaxDatagramBytes) {
+  for_each_datagram(datagrams, [&](std::string_view datagram) {
     if (!std::bernoulli_distribution(impairment_.loss)(random_)) {
-      surviving.append(datagrams.substr(offset, kMaxDatagramBytes));
+      surviving.append(datagram);
     }
-  }
+  });
   if (impairment_.delay == Duration()) {
     inner_.send(to, surviving);
     return;

@@ -9,13 +9,15 @@
 #include <array>
 #include <cstring>
 
+#include "runtime/relayed.h"
+
 namespace mosaic::real {
 namespace {
 
 using boost::asio::ip::udp;
 
 constexpr size_t kMaxPacketBytes = size_t{64} << 10;
-constexpr size_t kMaxBytesInSend = 46 * kMaxDatagramBytes;
+constexpr size_t kMaxDatagramsInPacket = 46;
 // The first packets of a wide fan-out should not wait long for the last to be sealed.
 constexpr size_t kMaxPacketsInSend = 16;
 // Waking a helper costs about as much as one packet.
@@ -69,8 +71,8 @@ class Outbound {
     destination_ = {.sin_family = AF_INET, .sin_port = htons(to.port), .sin_addr = {htonl(to.host)}};
     bytes_ = {.iov_base = const_cast<char*>(datagrams.data()), .iov_len = datagrams.size()};
     msghdr packet{.msg_name = &destination_, .msg_namelen = sizeof destination_, .msg_iov = &bytes_, .msg_iovlen = 1};
-    if (datagrams.size() > kSegment) {
-      add_control(packet, SOL_UDP, UDP_SEGMENT, kSegment);
+    if (const uint16_t segment = piece_bytes_of(datagrams); datagrams.size() > segment) {
+      add_control(packet, SOL_UDP, UDP_SEGMENT, segment);
     }
     if (source != 0) {
       add_control(packet, SOL_IP, IP_PKTINFO, in_pktinfo{.ipi_spec_dst = {source}});
@@ -81,8 +83,6 @@ class Outbound {
   std::string_view bytes() const { return {static_cast<const char*>(bytes_.iov_base), bytes_.iov_len}; }
 
  private:
-  static constexpr uint16_t kSegment = kMaxDatagramBytes;
-
   template <typename T>
   void add_control(msghdr& packet, int level, int type, const T& value) {
     auto* message = reinterpret_cast<cmsghdr*>(&control_[packet.msg_controllen]);
@@ -97,7 +97,7 @@ class Outbound {
 
   sockaddr_in destination_;
   iovec bytes_;
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof kSegment) + CMSG_SPACE(sizeof(in_pktinfo))> control_;
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(uint16_t)) + CMSG_SPACE(sizeof(in_pktinfo))> control_;
 };
 
 }  // namespace
@@ -106,7 +106,7 @@ UdpSocket::UdpSocket(Clock& clock, boost::asio::io_context& io, Address listen, 
     : clock_(clock),
       socket_(io, udp::v4()),
       patient_socket_(io, udp::v4()),
-      max_packet_bytes_(can_cut_packets(socket_) ? kMaxBytesInSend : kMaxDatagramBytes),
+      datagrams_in_packet_(can_cut_packets(socket_) ? kMaxDatagramsInPacket : 1),
       doze_timer_(clock),
       helper_(std::move(helper)),
       buffers_(std::make_unique_for_overwrite<char[]>(kPacketsInBatch * kMaxPacketBytes)) {
@@ -168,11 +168,10 @@ void UdpSocket::send(Address to, std::string_view datagrams) {
       doze();
     }
   }
-  for (size_t start = 0; start < datagrams.size(); start += kMaxDatagramBytes) {
-    ++datagrams_sent_[static_cast<uint8_t>(datagrams[start])];
-  }
-  for (size_t start = 0; start < datagrams.size(); start += max_packet_bytes_) {
-    const std::string_view bytes = datagrams.substr(start, max_packet_bytes_);
+  for_each_datagram(datagrams, [this](std::string_view one) { ++datagrams_sent_[static_cast<uint8_t>(one.front())]; });
+  const size_t packet_bytes = datagrams_in_packet_ * piece_bytes_of(datagrams);
+  for (size_t start = 0; start < datagrams.size(); start += packet_bytes) {
+    const std::string_view bytes = datagrams.substr(start, packet_bytes);
     const Packet packet{to, source_for(to), bytes.size()};
     if (holds_ == 0) {
       send_now({&packet, 1}, bytes);
@@ -232,13 +231,11 @@ std::vector<Address> UdpSocket::send_packets(int handle, std::span<const Packet>
       without_source.push_back(packets[next].to);
     }
     // Some devices and narrow paths refuse a packet that is still to be cut.
-    if (sent < 0 && errno != EAGAIN && packets[next].bytes > kMaxDatagramBytes) {
-      const std::string_view refused = outbound[next].bytes();
-      for (size_t offset = 0; offset < refused.size(); offset += kMaxDatagramBytes) {
-        const msghdr single =
-            outbound[next].describe(packets[next].source, packets[next].to, refused.substr(offset, kMaxDatagramBytes));
+    if (sent < 0 && errno != EAGAIN && packets[next].bytes > piece_bytes_of(outbound[next].bytes())) {
+      for_each_datagram(outbound[next].bytes(), [&](std::string_view datagram) {
+        const msghdr single = outbound[next].describe(packets[next].source, packets[next].to, datagram);
         sendmsg(handle, &single, MSG_DONTWAIT);
-      }
+      });
     }
     next += std::max(sent, 1);
   }

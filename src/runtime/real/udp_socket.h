@@ -71,7 +71,7 @@ class UdpSocket final : public Network {
   Clock& clock_;
   boost::asio::ip::udp::socket socket_;
   boost::asio::ip::udp::socket patient_socket_;
-  const size_t max_packet_bytes_;
+  const size_t datagrams_in_packet_;
   // A wait that has ended is not cancelled with its socket.
   const std::shared_ptr<bool> life_ = std::make_shared<bool>();
   // The loop is woken for any socket that it knows of, so during a doze the patient one is only this handle.

@@ -5,6 +5,7 @@
 
 #include "runtime/bytes.h"
 #include "runtime/hash.h"
+#include "runtime/relayed.h"
 
 namespace mosaic::simulated {
 
@@ -58,8 +59,9 @@ void Fabric::send(Address from, Address to, std::string_view datagrams, Duration
                                             static_cast<uint64_t>(departure.time_since_epoch().count())};
   const Duration on_link = link.delay + SeededRandom(hash64(bytes_of(occasion), seed_)).between({}, link.jitter);
   const Lines lines = lines_of(from, to);
-  for (size_t offset = 0; offset < datagrams.size(); offset += kMaxDatagramBytes) {
-    const std::string_view datagram = datagrams.substr(offset, kMaxDatagramBytes);
+  const size_t piece = piece_bytes_of(datagrams);
+  for (size_t offset = 0; offset < datagrams.size(); offset += piece) {
+    const std::string_view datagram = datagrams.substr(offset, piece);
     ++datagrams_sent_;
     bytes_sent_ += datagram.size();
     if ((filter_ && !filter_(from, to, datagram)) || !connected(from, to)) {
