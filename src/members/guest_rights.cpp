@@ -14,6 +14,7 @@
 #include "search/records/absorb.pb.h"
 #include "search/records/layout.h"
 #include "storage/posting.h"
+#include "transport/upload_gauge.h"
 
 namespace mosaic::members {
 namespace {
@@ -41,6 +42,7 @@ constexpr std::array kOpenToAll{dht::kFetchMethod.id,
                                 Roll::kCheckIn.id,
                                 relay::kAskForSeat.id,
                                 kAskAge,
+                                transport::kTimeArrival.id,
                                 kPing,
                                 kReport};
 constexpr std::array kOpenToPublishers{method::kInquiry.id, kAnnounceHandIn, kFinishAgain, kBackUp,

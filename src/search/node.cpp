@@ -50,6 +50,10 @@ struct Node::Parts {
     guard_against_guests(dht, store);
     rpc.limit_upload(options.upload_bytes_per_second);
     dht.admission().limit_upload(options.upload_bytes_per_second);
+    if (options.gauges_upload) {
+      dht.admission().expect_thin_line();
+      rpc.gauge_upload([this] { dht.admission().limit_upload(rpc.upload_limit()); });
+    }
     repair_marks.also_mend_while([this](dht::Range keys) { return notices.is_awaited(keys); });
     notices.on_notice([this] { recovery_repair.watch(); });
     dht.reads().withhold(kNoteService, [this](dht::Key key) { return repair_marks.awaits_hand_in(key); });

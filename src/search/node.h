@@ -34,6 +34,9 @@ struct NodeOptions {
   PublisherSeed publisher_seed{};
   // The most to send to other peers. Zero is no limit.
   uint64_t upload_bytes_per_second = 0;
+  // Lowers that to what the line carries, which spares a household most of a second. Off among private addresses, where
+  // a cluster's machines share lines and no household does: journal/upload-gauge.md
+  bool gauges_upload = false;
   dht::Options dht;
   storage::StoreOptions store;
   index::IndexOptions index;

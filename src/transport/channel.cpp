@@ -145,6 +145,9 @@ void Channel::add_to_batch(Incarnation to, uint64_t sequence, Frame frame, std::
   ++sent.datagrams;
   ++counters_.datagrams_by_method[frame.method];
   sent.bytes += batch_.size() - start;
+  if (on_sent_) {
+    on_sent_(kIpAndUdpHeaderBytes + batch_.size() - start);
+  }
 }
 
 void Channel::flush(Address to) {

@@ -72,6 +72,14 @@ Duration LineQueue::reach() const {
   return std::max(own_reach_, reaches_.reached_by_most(reaches_.size(), Time::min()));
 }
 
+std::vector<LineQueue::Distance> LineQueue::distances() const {
+  std::vector<Distance> distances;
+  for (const auto& [to, path] : paths_) {
+    distances.push_back({to, path.distance});
+  }
+  return distances;
+}
+
 Duration LineQueue::standing() const {
   const Time now = clock_.now();
   const Duration usual = reach();

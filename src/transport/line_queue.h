@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/container/flat_map.hpp>
+#include <vector>
 
 #include "transport/latest_figures.h"
 
@@ -11,6 +12,11 @@ namespace mosaic::transport {
 // the way out as well. See journal/door-by-age.md.
 class LineQueue {
  public:
+  struct Distance {
+    Address to;
+    Duration round_trip;
+  };
+
   explicit LineQueue(const Clock& clock) : clock_(clock) {}
 
   void add_age(Address from, Duration age) { ages_.add(from, age, clock_.now()); }
@@ -30,6 +36,8 @@ class LineQueue {
   // Without a queue, hardly any round trip takes longer: among this peer's neighbours, and in the whole network.
   Duration own_reach() const { return own_reach_; }
   Duration reach() const;
+  // Of the paths that were last timed, without their queues.
+  std::vector<Distance> distances() const;
 
  private:
   class Delays {

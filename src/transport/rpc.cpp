@@ -1,13 +1,15 @@
 #include "transport/rpc.h"
 
+#include "runtime/bytes.h"
 #include "transport/callee.h"
 #include "transport/caller.h"
+#include "transport/upload_gauge.h"
 
 namespace mosaic::transport {
 
 struct Rpc::Parts {
   Parts(Runtime& runtime, const NetworkSecret& secret, Address self, Keyring* keyring)
-      : clock(runtime.clock),
+      : runtime(runtime),
         meter(runtime.clock),
         retries(runtime.clock, meter.pressure()),
         channel(runtime, secret, keyring, self, meter,
@@ -25,17 +27,22 @@ struct Rpc::Parts {
                 }),
         queue(runtime.clock, channel.counters(), meter),
         caller(runtime, channel, queue, meter, retries),
-        callee(runtime, channel, queue, meter) {}
+        callee(runtime, channel, queue, meter) {
+    queue.serve(kTimeArrival.id, [&runtime](const Request& request) {
+      request.reply(std::string(bytes_of(runtime.clock.now() - runtime.network.waited())));
+    });
+  }
 
   void note_wait(Duration waited) { meter.add_own_wait(std::max(waited, queue.backlog(Priority::search))); }
 
-  Clock& clock;
+  Runtime& runtime;
   CongestionMeter meter;
   RetryAccount retries;
   Channel channel;
   RequestQueue queue;
   Caller caller;
   Callee callee;
+  std::optional<UploadGauge> gauge;
 };
 
 Rpc::Call& Rpc::Call::operator=(Call&& other) noexcept {
@@ -89,7 +96,7 @@ Rpc::Call Rpc::start(Contact to, Method method, std::string body, CallOptions op
 }
 
 Task<std::optional<Reply>> Rpc::call(Contact to, Method method, std::string body, CallOptions options) {
-  const Promise<std::optional<Reply>> outcome(parts_->clock);
+  const Promise<std::optional<Reply>> outcome(parts_->runtime.clock);
   const Call pending = start(to, method, std::move(body), options,
                              [&outcome](std::optional<Reply> reply) { outcome.set(std::move(reply)); });
   co_return co_await outcome.future();
@@ -133,6 +140,10 @@ const Counters& Rpc::counters() const { return parts_->channel.counters(); }
 uint64_t Rpc::upload_limit() const { return parts_->channel.upload_limit().rate(); }
 
 Time Rpc::last_held_back() const { return parts_->channel.upload_limit().last_held_back(); }
+
+void Rpc::gauge_upload(std::function<void()> on_change) {
+  parts_->gauge.emplace(parts_->runtime, parts_->channel, parts_->caller, parts_->meter.line(), std::move(on_change));
+}
 
 void Rpc::limit_upload(uint64_t bytes_per_second) { parts_->channel.upload_limit().set_rate(bytes_per_second); }
 

@@ -105,6 +105,8 @@ class Rpc {
   const Counters& counters() const;
   // Bytes a second, or 0 for no limit. Classes take their turn by priority, and control is exempt.
   void limit_upload(uint64_t bytes_per_second);
+  // From then on the limit also falls to what the line carries. See UploadGauge. At most once.
+  void gauge_upload(std::function<void()> on_change);
   uint64_t upload_limit() const;
   // When that limit last kept a search or a write waiting for long.
   Time last_held_back() const;

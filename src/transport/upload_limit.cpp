@@ -5,7 +5,6 @@ namespace {
 
 // How much unused allowance can be saved up.
 constexpr Duration kBurstTime = 20ms;
-constexpr size_t kIpAndUdpHeaderBytes = 28;
 constexpr size_t kMaxWaitingDatagrams = 1024;
 // By then its call has probably given up, and sending it would only delay those that have not.
 constexpr Duration kLongestWait = 5s;
@@ -26,7 +25,15 @@ Duration UploadLimit::backlog(Priority priority) const {
   return queue.empty() ? 0us : clock_.now() - queue.front().since;
 }
 
+void UploadLimit::pause(bool is_paused) {
+  is_paused_ = is_paused;
+  release_due();
+}
+
 void UploadLimit::release_due() {
+  if (is_paused_) {
+    return;
+  }
   const Time now = clock_.now();
   paid_at_ = std::max<decltype(paid_at_)>(paid_at_, now - kBurstTime);
   for (auto& queue : waiting_) {
@@ -40,7 +47,7 @@ void UploadLimit::release_due() {
       }
       if (now - queue.front().since < kLongestWait) {
         const uint64_t bytes = kIpAndUdpHeaderBytes + kMaxDatagramBytes - kFragmentBytes + queue.front().payload.size();
-        paid_at_ += std::chrono::nanoseconds(bytes_per_second_ != 0 ? bytes * std::nano::den / bytes_per_second_ : 0);
+        paid_at_ += std::chrono::nanoseconds(rate() != 0 ? bytes * std::nano::den / rate() : 0);
         release_(queue.front());
       }
     }

@@ -8,6 +8,8 @@
 
 namespace mosaic::transport {
 
+inline constexpr size_t kIpAndUdpHeaderBytes = 28;
+
 // A token bucket, and the datagrams that wait for it in order of priority. They wait unsealed, so that sequence numbers
 // still leave in order.
 class UploadLimit {
@@ -22,12 +24,18 @@ class UploadLimit {
   UploadLimit(Clock& clock, std::function<void(const Waiting&)> release)
       : clock_(clock), release_(std::move(release)), timer_(clock) {}
 
-  void set_rate(uint64_t bytes_per_second) { bytes_per_second_ = bytes_per_second; }
-  uint64_t rate() const { return bytes_per_second_; }
+  // In bytes a second, or 0 for none. The lower of the two holds.
+  void set_rate(uint64_t rate) { given_rate_ = rate; }
+  void set_line_rate(uint64_t rate) { line_rate_ = rate; }
+  uint64_t rate() const {
+    return given_rate_ == 0 || (line_rate_ != 0 && line_rate_ < given_rate_) ? line_rate_ : given_rate_;
+  }
+  // Meanwhile nothing is released.
+  void pause(bool is_paused);
   // When a datagram of a search or a write last left after a long wait.
   Time last_held_back() const { return held_back_at_; }
   bool applies_to(const Frame& frame) const {
-    return bytes_per_second_ != 0 && frame.priority != Priority::control && frame.kind != FrameKind::busy;
+    return rate() != 0 && frame.priority != Priority::control && frame.kind != FrameKind::busy;
   }
   // The datagram is released now or later, or lost if too much is waiting.
   void add(Contact to, const Frame& frame, std::string_view payload);
@@ -39,7 +47,9 @@ class UploadLimit {
 
   Clock& clock_;
   std::function<void(const Waiting&)> release_;
-  uint64_t bytes_per_second_ = 0;
+  uint64_t given_rate_ = 0;
+  uint64_t line_rate_ = 0;
+  bool is_paused_ = false;
   Time held_back_at_ = Time::min();
   // When everything sent so far is paid for.
   std::chrono::time_point<Time::clock, std::chrono::nanoseconds> paid_at_;

@@ -389,6 +389,7 @@ std::optional<NextRun> run_once(PeerSettings settings, bool stands_by, Router& r
 
   const bool unlimited = options.dht.client_only || is_local(options.address);
   options.upload_bytes_per_second = settings.max_upload.value_or(unlimited ? 0 : kDefaultPublicUpload);
+  options.gauges_upload = settings.max_upload != 0 && !std::ranges::all_of(membership.invite.contacts, is_local);
   options.dht.release = this_release();
   transport::Versions versions(runtime, credentials.door_key, {.release = options.dht.release.name});
   Door door(runtime.network, versions);

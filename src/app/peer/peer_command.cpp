@@ -127,7 +127,8 @@ void add_volunteer_options(CLI::App& command, PeerSettings& settings) {
       ->check(CLI::Range(kLeastDisk, UINT64_MAX).description(""));
   command
       .add_option("--max-upload", settings.max_upload,
-                  "Most bytes a second to send to peers, 0 for no limit (default: 2MiB on a public address, else 0)")
+                  "Most bytes a second to send to peers, 0 for no limit (default: what the line carries, up to 2MiB "
+                  "for a holder)")
       ->type_name("SIZE")
       ->transform(size);
   command.add_option("--max-cores", settings.cores, "Most cores to answer requests with when busy (default: up to 8)")

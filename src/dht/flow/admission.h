@@ -52,6 +52,8 @@ class Admission {
   void limit_upload(uint64_t bytes_per_second) { upload_bytes_per_second_ = bytes_per_second; }
   // The same again, for as long as a relay's quota bounds this peer too.
   void limit_relayed(uint64_t bytes_per_second) { relayed_bytes_per_second_ = bytes_per_second; }
+  // See WriteWindow::begin_small.
+  void expect_thin_line() { window_.begin_small(); }
   uint64_t upload_limit() const { return upload_bytes_per_second_; }
 
   const Counters& counters() const { return counters_; }

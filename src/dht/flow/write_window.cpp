@@ -7,6 +7,8 @@ namespace {
 
 // A flood at all peers then begins no more publishes than the network can end in time.
 constexpr size_t kFirstOfAllPeers = 512;
+// A megabit a second carries them within half of a write's time.
+constexpr size_t kFirstOnAThinLine = 8;
 // By then a flood at all peers would have shown, so this one is a lone bulk publisher's.
 constexpr Duration kWorkShowsWithin = 2s;
 
@@ -21,8 +23,10 @@ constexpr Duration kLimitHolds = 30s;
 
 }  // namespace
 
+void WriteWindow::begin_small() { most_at_first_ = kFirstOnAThinLine; }
+
 double WriteWindow::first_size() const {
-  return static_cast<double>(std::max<size_t>(kFirstOfAllPeers / pressure_.peer_count(), 2));
+  return static_cast<double>(std::clamp<size_t>(kFirstOfAllPeers / pressure_.peer_count(), 2, most_at_first_));
 }
 
 bool WriteWindow::has_room(size_t running, Duration waited_in_calm) const {

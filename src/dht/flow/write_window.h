@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 
 #include "transport/pressure.h"
 
@@ -12,6 +13,8 @@ class WriteWindow {
  public:
   WriteWindow(const Clock& clock, const transport::Pressure& pressure) : clock_(clock), pressure_(pressure) {}
 
+  // For a line that may be thin, and shows that only after a second or two.
+  void begin_small();
   bool has_room(size_t running, Duration waited_in_calm) const;
   // `running` includes the one that ends.
   void note_end(Time admitted_at, size_t running, size_t waiting);
@@ -21,6 +24,7 @@ class WriteWindow {
 
   const Clock& clock_;
   const transport::Pressure& pressure_;
+  size_t most_at_first_ = SIZE_MAX;
   // Beyond the first size.
   double opened_by_ = 0;
   // It holds for a while after slow publishes.
