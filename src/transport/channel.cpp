@@ -145,13 +145,13 @@ void Channel::add_to_batch(Incarnation to, uint64_t sequence, Frame frame, std::
   ++sent.datagrams;
   ++counters_.datagrams_by_method[frame.method];
   sent.bytes += batch_.size() - start;
-  if (on_sent_) {
-    on_sent_(kIpAndUdpHeaderBytes + batch_.size() - start);
-  }
 }
 
 void Channel::flush(Address to) {
   runtime_.network.send(to, batch_);
+  if (on_sent_) {
+    on_sent_(to, batch_.size() + (kIpAndUdpHeaderBytes * (1 + ((batch_.size() - 1) / kMaxDatagramBytes))));
+  }
   batch_.clear();
 }
 

@@ -42,8 +42,8 @@ class Channel {
   void check_versions(Versions* versions) { versions_ = versions; }
   void check_levels(LevelCheck* check) { levels_ = check; }
   void set_rider(Rider* rider) { rider_ = rider; }
-  // Gets each datagram's size on the line, and must send nothing.
-  void on_sent(std::function<void(size_t)> observer) { on_sent_ = std::move(observer); }
+  // Gets each burst's size on the line, and must send nothing.
+  void on_sent(std::function<void(Address, size_t)> observer) { on_sent_ = std::move(observer); }
   // Null if there is none.
   Rider* rider() const { return rider_; }
   std::optional<std::string> version_mismatch() const;
@@ -79,7 +79,7 @@ class Channel {
   LevelCheck* levels_ = nullptr;
   Versions* versions_ = nullptr;
   Rider* rider_ = nullptr;
-  std::function<void(size_t)> on_sent_;
+  std::function<void(Address, size_t)> on_sent_;
   Cipher cipher_;
   Sessions sessions_;
   Routes routes_;

@@ -3,9 +3,11 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <functional>
 #include <limits>
 
 #include "runtime/bytes.h"
+#include "runtime/hash.h"
 
 namespace mosaic::transport {
 namespace {
@@ -20,6 +22,7 @@ constexpr size_t kWitnesses = 4;
 constexpr size_t kAgreeingWitnesses = 3;
 constexpr Duration kRoundGap = 200ms;
 constexpr Duration kRoundGapWhileCalm = 1s;
+constexpr Duration kLongestFirstLook = 1500ms;
 constexpr Duration kLongestQueue = 4s;
 constexpr Duration kNotableQueue = 30ms;
 // Two clocks part by no more than one in so many.
@@ -57,11 +60,12 @@ UploadGauge::UploadGauge(Runtime& runtime, Channel& channel, Caller& caller, con
     : clock_(runtime.clock),
       log_(runtime.log),
       limit_(channel.upload_limit()),
+      routes_(channel.routes()),
       caller_(caller),
       line_(line),
       own_host_(channel.self().address.host),
       on_change_(std::move(on_change)) {
-  channel.on_sent([this](size_t bytes) { note_sent(bytes); });
+  channel.on_sent(std::bind_front(&UploadGauge::note_sent, this));
 }
 
 void UploadGauge::leak() {
@@ -69,13 +73,19 @@ void UploadGauge::leak() {
   backlog_ = std::clamp<double>(backlog_ - (kThinnestLine * (elapsed / 1.0s)), 0.0, 1.5 * kBulkBytes);
 }
 
-void UploadGauge::note_sent(size_t bytes) {
+void UploadGauge::note_sent(Address to, size_t bytes) {
+  receivers_[hash64(bytes_of(to.packed())) % receivers_.size()] = to;
   leak();
   bytes_when_clear_ = backlog_ == 0 ? bytes_sent_ : bytes_when_clear_;
   bytes_sent_ += bytes;
   backlog_ += static_cast<double>(bytes);
   if (backlog_ > kBulkBytes && !ticker_.pending()) {
     ticker_.set(clock_.now(), [this] { tick(); });
+    // A repair begins with more than a thin line's buffer holds, and can wait to learn whether the line is one.
+    if (rate_ == 0 && clock_.now() >= asked_->at + kRoundGapWhileCalm) {
+      limit_.pause_from(Priority::background);
+      first_look_.set(clock_.now() + kLongestFirstLook, [this] { enter(Phase::watching); });
+    }
   }
 }
 
@@ -86,7 +96,13 @@ void UploadGauge::tick() {
     set_rate(rate_before_);
     enter(Phase::watching);
   }
-  if (backlog_ <= kBulkBytes && phase_ == Phase::watching) {
+  if (backlog_ <= kBulkBytes && phase_ == Phase::watching && !first_look_.pending()) {
+    return;
+  }
+  // Paths that were first timed in this very bulk show their distance only after a pause.
+  if (phase_ == Phase::watching && line_.distances().size() < kAgreeingWitnesses &&
+      candidates().size() >= kAgreeingWitnesses && now >= asked_->at + kLongestQueue) {
+    pause_for(rate_);
     return;
   }
   ticker_.set(now + kRoundGap, [this] { tick(); });
@@ -97,9 +113,20 @@ void UploadGauge::tick() {
   }
 }
 
+std::vector<LineQueue::Distance> UploadGauge::candidates() const {
+  std::vector<LineQueue::Distance> paths = line_.distances();
+  for (const Address to : receivers_) {
+    const std::optional<Duration> round_trip = routes_.round_trip(to);
+    if (round_trip && std::ranges::count(paths, to, &LineQueue::Distance::to) == 0) {
+      paths.push_back({to, *round_trip});
+    }
+  }
+  return paths;
+}
+
 void UploadGauge::ask() {
   asked_ = std::make_shared<Round>(clock_.now(), bytes_sent_);
-  std::vector<LineQueue::Distance> paths = line_.distances();
+  std::vector<LineQueue::Distance> paths = candidates();
   std::erase_if(witnesses_, [&](const auto& known) {
     return std::ranges::count(paths, known.first, &LineQueue::Distance::to) == 0 ||
            asked_->at > known.second.timed_at + kLimitLife;
@@ -163,6 +190,7 @@ double UploadGauge::delivered_before(const Round& round) const {
 void UploadGauge::watch(const Round& round) {
   if (round.queue < kNotableQueue) {
     bytes_when_clear_ = round.bytes_before;
+    enter(Phase::watching);
     if (rate_ > 0 && per_second(round.bytes_before - judged_.bytes_before, round.at - judged_.at) > rate_ / 2) {
       set_rate(rate_ * (1 + std::min(kGrowthStep * ++clear_rounds_, kMostGrowth)));
     }
@@ -176,11 +204,15 @@ void UploadGauge::watch(const Round& round) {
   const double carried =
       std::min(delivered_before(round), per_second(judged_.bytes_before - bytes_when_clear_, judged_.queue));
   if (carried >= kThinnestLine) {
-    rate_before_ = rate_;
-    set_rate(kShareOfTheLine * carried);
-    bytes_at_pause_ = bytes_sent_;
-    enter(Phase::draining);
+    pause_for(kShareOfTheLine * carried);
   }
+}
+
+void UploadGauge::pause_for(double rate) {
+  rate_before_ = rate_;
+  set_rate(rate);
+  bytes_at_pause_ = bytes_sent_;
+  enter(Phase::draining);
 }
 
 void UploadGauge::drain(const Round& round) {
@@ -199,7 +231,7 @@ void UploadGauge::check(const Round& round) {
   // Heartbeats and votes do not pause.
   if (round.queue < kNotableQueue ||
       per_second(round.bytes_before - bytes_at_pause_, round.queue - kNotableQueue + 1us) > rate_) {
-    if (rate_before_ == 0) {
+    if (rate_before_ == 0 && rate_ > 0) {
       log_.info(fmt::format("the line carries about {:.0f} kB a second, so uploads keep to that", rate_ / 1000));
     }
     bytes_when_clear_ = bytes_at_pause_;
@@ -219,13 +251,13 @@ void UploadGauge::check(const Round& round) {
 }
 
 void UploadGauge::enter(Phase phase) {
-  phase_ = phase;
-  phase_began_ = clock_.now();
+  first_look_.cancel();
+  phase_began_ = std::exchange(phase_, phase) != phase ? clock_.now() : phase_began_;
   if (phase != Phase::watching) {
     ask();
     ticker_.set(phase_began_ + kRoundGap, [this] { tick(); });
   }
-  limit_.pause(phase == Phase::draining);
+  limit_.pause_from(phase == Phase::draining ? std::optional(Priority::search) : std::nullopt);
 }
 
 void UploadGauge::set_rate(double bytes_per_second) {

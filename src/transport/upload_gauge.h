@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <memory>
 #include <optional>
@@ -40,14 +41,16 @@ class UploadGauge {
   // A queue that stands is drained by a pause, and the round after that checks that it has gone.
   enum class Phase : uint8_t { watching, draining, checking };
 
-  void note_sent(size_t bytes);
+  void note_sent(Address to, size_t bytes);
   void leak();
   void tick();
+  std::vector<LineQueue::Distance> candidates() const;
   void ask();
   void hear(Round& round, Address from, Duration distance, const std::optional<Reply>& reply);
   void judge(const Round& round);
   double delivered_before(const Round& round) const;
   void watch(const Round& round);
+  void pause_for(double rate);
   void drain(const Round& round);
   void check(const Round& round);
   void enter(Phase phase);
@@ -56,6 +59,7 @@ class UploadGauge {
   Clock& clock_;
   Log& log_;
   UploadLimit& limit_;
+  const Routes& routes_;
   Caller& caller_;
   const LineQueue& line_;
   const uint32_t own_host_;
@@ -68,6 +72,8 @@ class UploadGauge {
   // When the line was last known to be empty.
   uint64_t bytes_when_clear_ = 0;
 
+  // A client that has just started has timed the path to hardly anybody else.
+  std::array<Address, 16> receivers_{};
   std::map<Address, Witness> witnesses_;
   std::shared_ptr<Round> asked_ = std::make_shared<Round>();
   Round judged_;
@@ -82,6 +88,7 @@ class UploadGauge {
   double rate_before_ = 0;
   int clear_rounds_ = 0;
   Timer ticker_{clock_};
+  Timer first_look_{clock_};
   Timer lapse_{clock_};
 };
 

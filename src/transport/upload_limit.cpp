@@ -25,19 +25,18 @@ Duration UploadLimit::backlog(Priority priority) const {
   return queue.empty() ? 0us : clock_.now() - queue.front().since;
 }
 
-void UploadLimit::pause(bool is_paused) {
-  is_paused_ = is_paused;
-  release_due();
+void UploadLimit::pause_from(std::optional<Priority> first) {
+  // Through the timer, since a datagram may be on its way out just now.
+  if (const std::optional<Priority> before = std::exchange(paused_from_, first); before && before != first) {
+    timer_.set(clock_.now(), [this] { release_due(); });
+  }
 }
 
 void UploadLimit::release_due() {
-  if (is_paused_) {
-    return;
-  }
   const Time now = clock_.now();
   paid_at_ = std::max<decltype(paid_at_)>(paid_at_, now - kBurstTime);
   for (auto& queue : waiting_) {
-    for (; !queue.empty(); queue.pop_front()) {
+    for (; !queue.empty() && !is_paused(queue.front().frame.priority); queue.pop_front()) {
       if (paid_at_ > now) {
         timer_.set(std::chrono::ceil<Duration>(paid_at_), [this] { release_due(); });
         return;

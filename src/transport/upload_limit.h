@@ -3,6 +3,7 @@
 #include <array>
 #include <deque>
 #include <functional>
+#include <optional>
 
 #include "transport/frame.h"
 
@@ -30,12 +31,12 @@ class UploadLimit {
   uint64_t rate() const {
     return given_rate_ == 0 || (line_rate_ != 0 && line_rate_ < given_rate_) ? line_rate_ : given_rate_;
   }
-  // Meanwhile nothing is released.
-  void pause(bool is_paused);
+  // This class and the later ones wait, with or without a rate. Call it with nothing to go on.
+  void pause_from(std::optional<Priority> first);
   // When a datagram of a search or a write last left after a long wait.
   Time last_held_back() const { return held_back_at_; }
   bool applies_to(const Frame& frame) const {
-    return rate() != 0 && frame.priority != Priority::control && frame.kind != FrameKind::busy;
+    return (rate() != 0 || is_paused(frame.priority)) && frame.priority != Priority::control && frame.kind != FrameKind::busy;
   }
   // The datagram is released now or later, or lost if too much is waiting.
   void add(Contact to, const Frame& frame, std::string_view payload);
@@ -43,13 +44,14 @@ class UploadLimit {
   Duration backlog(Priority priority) const;
 
  private:
+  bool is_paused(Priority priority) const { return paused_from_ && priority >= *paused_from_; }
   void release_due();
 
   Clock& clock_;
   std::function<void(const Waiting&)> release_;
   uint64_t given_rate_ = 0;
   uint64_t line_rate_ = 0;
-  bool is_paused_ = false;
+  std::optional<Priority> paused_from_;
   Time held_back_at_ = Time::min();
   // When everything sent so far is paid for.
   std::chrono::time_point<Time::clock, std::chrono::nanoseconds> paid_at_;

@@ -110,6 +110,18 @@ INSTANTIATE_TEST_SUITE_P(Gauge, ThinLine,
                          ::testing::Values(Line{kMegabit / 2, 2s}, Line{kMegabit, 1s}, Line{kMegabit, 300ms},
                                            Line{10 * kMegabit, 500ms}));
 
+TEST_F(Gauge, NeedsNoNeighbours) {
+  simulated::Host& host = world.add_host();
+  host.line().set_quality({.bytes_per_second_up = kMegabit, .longest_queue = 1s});
+  Rpc& client = peers.emplace_back(host.runtime(), kSecret, host.address());
+  client.gauge_upload([] {});
+  for (size_t to = 1; to < 8; ++to) {
+    bulk.spawn(keep_calling(8, to, kStore, 20'000));
+  }
+  world.run_for(15s);
+  EXPECT_NEAR(client.upload_limit(), kMegabit, kMegabit / 5);
+}
+
 TEST_F(Gauge, LimitsAPeerThatOnlyAnswers) {
   thin_line(kMegabit);
   bulk.spawn(keep_calling(3, 0, kPage, 0));
@@ -117,6 +129,14 @@ TEST_F(Gauge, LimitsAPeerThatOnlyAnswers) {
   const Spell spell = watch(60s);
   EXPECT_LT(spell.share_stalled, 0.03);
   EXPECT_GT(spell.delivered_a_second, 0.7 * kMegabit);
+}
+
+TEST_F(Gauge, KeepsTheFirstBurstOfARepairShort) {
+  thin_line(kMegabit, 2s);
+  for (const size_t asker : {2, 3}) {
+    bulk.spawn(keep_calling(asker, 0, kPage, 0));
+  }
+  EXPECT_LT(watch(10s).share_stalled, 0.1);
 }
 
 TEST_F(Gauge, FollowsALineThatChangesAndLapsesAfterTheBulk) {
