@@ -37,6 +37,7 @@ Duties::Duties(Member& member, Peer peer)
       sources_(peer_.runtime, peer_.dht, papers_, peer_.contacts),
       roll_(peer_.runtime, peer_.rpc, peer_.dht.directory(), papers_, /*is_new=*/peer_.dht.lineage().root() == 0),
       invites_(peer_.dht, peer_.store),
+      go_between_(member.lobby(), peer_.dht.directory()),
       warden_(peer_.runtime, peer_.rpc, peer_.dht, papers_, roll_),
       eraser_(peer_.runtime.clock, peer_.dht, peer_.store, ledger().blocks()),
       last_moment_(peer_.runtime.clock) {

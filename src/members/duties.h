@@ -1,6 +1,7 @@
 #pragma once
 
 #include "members/expulsion_draft.h"
+#include "members/go_between.h"
 #include "members/invite_book.h"
 #include "members/member.h"
 #include "members/seconders.h"
@@ -83,6 +84,7 @@ class Duties {
   Sources sources_;
   Roll roll_;
   InviteBook invites_;
+  GoBetween go_between_;
   Warden warden_;
   ThumbnailEraser eraser_;
   Timer last_moment_;

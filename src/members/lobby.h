@@ -13,6 +13,7 @@ struct Lobby {
   static constexpr transport::Method kOrders{1, transport::Priority::write};
   static constexpr transport::Method kKey{2, transport::Priority::write};
   static constexpr transport::Method kRedeem{3, transport::Priority::write};
+  static constexpr transport::Method kPassOn{4, transport::Priority::write};
 
   // Whoever receives at the runtime's network must offer datagrams to `port`.
   Lobby(const Runtime& of_peer, const Secret& door_key)

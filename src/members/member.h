@@ -15,6 +15,7 @@ class Member final : public transport::Keyring {
 
   Role role() const { return papers_.card().role; }
   Papers& papers() { return papers_; }
+  Lobby& lobby() { return lobby_; }
   Exchange& exchange() { return exchange_; }
   Sponsor& sponsor() { return sponsor_; }
   // False at the start of a run and after a silence, for as long as it is about to hear of orders that it has missed.

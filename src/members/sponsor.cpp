@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include "members/boxes.h"
-#include "members/order_transfer.h"
 #include "members/packed.h"
 
 namespace mosaic::members {
@@ -15,44 +14,13 @@ constexpr int kMaxTickets = 10'000;
 // To tell a latecomer why.
 constexpr std::chrono::seconds kKeepExpired = 24h * 30;
 constexpr Duration kSaveTime = 3s;
-constexpr Duration kCallTime = 5s;
-// With the time to catch up, these fit a call.
+// With the time to catch up, these fit kRedeemTime.
 constexpr Duration kTimeToReadUses = 1500ms;
 constexpr Duration kWaitForSavedUses = 500ms;
 constexpr Duration kTimeToSaveUses = 10min;
-// Enough for the sponsor to restart.
-constexpr int kTries = 6;
-
-// Has the port to itself.
-struct LobbyAlone : Lobby {
-  LobbyAlone(const Runtime& of_peer, const Secret& door_key) : Lobby(of_peer, door_key), network(of_peer.network) {
-    network.set_receiver([this](Address from, std::string_view datagram) { port.take(from, datagram); });
-  }
-  ~LobbyAlone() { network.set_receiver({}); }
-
-  Network& network;
-};
 
 bool has_used(const wire::TicketsFile::Ticket& ticket, const MemberId& member) {
   return std::ranges::count(list_in<MemberId>(ticket.members()), member) > 0;
-}
-
-Failure refused(std::string_view why) {
-  return {Failure::Kind::forbidden, fmt::format("this invite {}; ask for a new one", why)};
-}
-
-search::Outcome<Admission> read_welcome(const wire::Welcome& welcome, const Ticket& ticket, const PublicKey& key) {
-  if (welcome.refusal() != wire::Welcome::NONE) {
-    return refused(welcome.refusal() == wire::Welcome::EXPIRED   ? "has expired"
-                   : welcome.refusal() == wire::Welcome::USED_UP ? "is used up"
-                                                                 : "was ended by an expulsion");
-  }
-  const std::optional<Card> card = unpack<Card>(welcome.card());
-  const std::optional<PublicKey> root = unpack<PublicKey>(welcome.root());
-  if (!card || !root || card->key != key || card->invite() != ticket.invite) {
-    return refused("is unknown to the peer that it names");
-  }
-  return Admission{*card, *root};
 }
 
 }  // namespace
@@ -192,47 +160,6 @@ Future<> Sponsor::have_uses_saved(InviteId invite, std::vector<MemberId> members
   };
   answering_.spawn(save(&clock, book_->save_uses(invite, std::move(members), clock.now() + kTimeToSaveUses), done));
   return done.future();
-}
-
-Task<search::Outcome<Admission>> redeem(Runtime* runtime, Ticket ticket, Seed seed, Address sponsor) {
-  LobbyAlone lobby(*runtime, ticket.door_key);
-  const PublicKey key = SigningKey(seed).id();
-  wire::RedeemRequest request;
-  request.set_invite(std::string(bytes_of(ticket.invite)));
-  request.set_member_key(seal_under(ticket.secret, bytes_of(key), runtime->random));
-  for (int tries = 0; tries < kTries; ++tries) {
-    const std::optional<transport::Reply> reply =
-        co_await lobby.rpc.call({sponsor}, Lobby::kRedeem, request.SerializeAsString(), {.timeout = kCallTime});
-    if (!reply) {
-      continue;
-    }
-    wire::Welcome welcome;
-    welcome.ParseFromString(open_under(ticket.secret, reply->body).value_or(""));
-    const search::Outcome<Admission> admission = read_welcome(welcome, ticket, key);
-    if (!admission) {
-      co_return admission;
-    }
-    // Anyone with the standing invite could offer other stewards, so the first ones must be the sponsor's.
-    Papers papers(*runtime, {.seed = seed, .admission = *admission, .is_client = true});
-    const std::optional<Fetched> fetched = co_await fetch_orders(&lobby, &papers, sponsor);
-    if (fetched && fetched->doubt == Fetched::Doubt::other_lineage) {
-      co_return admission;  // The folder takes that side's orders if it rejoins.
-    }
-    if (!fetched || bytes_of(papers.ledger().mandate()) != welcome.mandate()) {
-      continue;
-    }
-    if (papers.lineage_root() == 0) {
-      papers.change_sides(fetched->lineage_root);
-    }
-    if (!co_await papers.is_saved_by(runtime->clock.now() + (kTries * kCallTime))) {
-      co_return Failure{Failure::Kind::busy, "cannot save the network's orders; is the disk full?"};
-    }
-    co_return admission;
-  }
-  co_return Failure{Failure::Kind::busy,
-                    fmt::format("the peer at {}, which made this invite, does not answer. It must run, and reach "
-                                "its network, while the invite is first used",
-                                sponsor.text())};
 }
 
 }  // namespace mosaic::members

@@ -7,6 +7,9 @@
 
 namespace mosaic::members {
 
+// For a sponsor's answer.
+inline constexpr Duration kRedeemTime = 5s;
+
 // Makes invites that run out, and exchanges them for cards. Only this peer counts their uses, in its file `tickets`.
 class Sponsor {
  public:
@@ -49,9 +52,5 @@ class Sponsor {
   InviteBook* book_ = nullptr;
   TaskScope answering_;
 };
-
-// The joiner's side, for a peer that does not run yet. It also leaves the sponsor's orders on the disk. A repeat with
-// the same key costs no further use.
-Task<search::Outcome<Admission>> redeem(Runtime* runtime, Ticket ticket, Seed seed, Address sponsor);
 
 }  // namespace mosaic::members

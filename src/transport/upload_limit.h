@@ -36,7 +36,8 @@ class UploadLimit {
   // When a datagram of a search or a write last left after a long wait.
   Time last_held_back() const { return held_back_at_; }
   bool applies_to(const Frame& frame) const {
-    return (rate() != 0 || is_paused(frame.priority)) && frame.priority != Priority::control && frame.kind != FrameKind::busy;
+    return (rate() != 0 || is_paused(frame.priority)) && frame.priority != Priority::control &&
+           frame.kind != FrameKind::busy;
   }
   // The datagram is released now or later, or lost if too much is waiting.
   void add(Contact to, const Frame& frame, std::string_view payload);

@@ -11,6 +11,7 @@
 #include "members/key_transfer.h"
 #include "members/member.h"
 #include "members/order_transfer.h"
+#include "members/redeem.h"
 #include "members/roll.h"
 #include "runtime/hash.h"
 #include "runtime/simulated/world.h"
@@ -115,7 +116,7 @@ void offer_key(std::string_view bytes) {
 void offer_welcome(std::string_view bytes) {
   Two two;
   two.answer_with(Lobby::kRedeem, {seal_under({}, bytes, two.world.random())});
-  two.world.run(redeem(&two.host.runtime(), {}, kOtherSeed, two.other.address()));
+  two.world.run(redeem(&two.host.runtime(), {}, kOtherSeed, {{two.other.address()}}));
 }
 
 void read_files_and_check_in(std::string_view bytes) {

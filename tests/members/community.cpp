@@ -31,7 +31,7 @@ Ticket Community::ticket_from(Peer& sponsor, Sponsor::Terms terms) {
 }
 
 Task<search::Outcome<Admission>> Community::redeem_for(Peer& joiner, const Ticket& ticket) {
-  return redeem(&joiner.host.runtime(), ticket, joiner.credentials.seed, peers.front().host.address());
+  return redeem(&joiner.host.runtime(), ticket, joiner.credentials.seed, {{peers.front().host.address()}});
 }
 
 Community::Peer& Community::join(const Ticket& ticket, bool is_stubborn) {

@@ -6,6 +6,7 @@
 #include "dht/routing_methods.h"
 #include "members/duties.h"
 #include "members/expulsion_draft.h"
+#include "members/redeem.h"
 #include "runtime/simulated/world.h"
 #include "search/node.h"
 #include "tests/members/orders.h"

@@ -316,8 +316,8 @@ TEST_F(PartedLineages, OneWhomALoneSponsorInvitedRejoinsByTheStandingInvite) {
   Peer& helper = add();
   Peer& lone = part();
   helper.contacts = {lone.host.address()};
-  helper.credentials.admission =
-      *world.run(redeem(&helper.host.runtime(), ticket_from(lone, {}), helper.credentials.seed, lone.host.address()));
+  helper.credentials.admission = *world.run(
+      redeem(&helper.host.runtime(), ticket_from(lone, {}), helper.credentials.seed, {{lone.host.address()}}));
   start(helper);
   world.run_for(1min);
   cut_power(lone);

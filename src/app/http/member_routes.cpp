@@ -188,6 +188,7 @@ Reply make_invite(Call call) {
     co_return ticket.failure();
   }
   invite.ticket = *ticket;
+  invite.sponsor = call.site.node.dht().self().id;
   co_return json_response({{"invite", invite.text()},
                            {"id", text_of(ticket->invite)},
                            {"role", name_of(terms.role)},

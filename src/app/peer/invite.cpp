@@ -16,6 +16,7 @@ namespace {
 
 constexpr std::string_view kPrefix = "mosaic1-";
 constexpr std::string_view kTicketPrefix = "mosaic2-";
+constexpr size_t kContactBytes = sizeof(Address::host) + sizeof(Address::port);
 constexpr int kAlphabet = sodium_base64_VARIANT_URLSAFE_NO_PADDING;
 
 uint32_t checksum(std::string_view bytes) { return static_cast<uint32_t>(hash64(bytes)); }
@@ -45,6 +46,9 @@ std::optional<Invite> Invite::parse(std::string_view text) {
   Invite invite;
   if (has_ticket) {
     invite.ticket = reader.read<members::Ticket>();
+    if (reader.rest().size() % kContactBytes != 0) {
+      invite.sponsor = reader.read<dht::PeerId>();
+    }
   } else {
     invite.secret = reader.read<transport::NetworkSecret>();
   }
@@ -56,6 +60,9 @@ std::optional<Invite> Invite::parse(std::string_view text) {
 
 std::string Invite::text() const {
   std::string payload(ticket ? bytes_of(*ticket) : bytes_of(secret));
+  if (sponsor) {
+    append(payload, *sponsor);
+  }
   for (const Address contact : contacts | std::views::take(kMaxContacts)) {
     append(payload, contact.host);
     append(payload, contact.port);

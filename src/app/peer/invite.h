@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "dht/peer_info.h"
 #include "members/card.h"
 #include "runtime/network.h"
 
@@ -21,6 +22,8 @@ struct Invite {
   std::vector<Address> contacts;
   // One that runs out has this instead, and its sponsor is the first contact.
   std::optional<members::Ticket> ticket{};
+  // By which the other contacts find the sponsor. Invites of 0.6.0 lack it.
+  std::optional<dht::PeerId> sponsor{};
 
   // The same for all invites to one network.
   transport::NetworkSecret door_key() const;

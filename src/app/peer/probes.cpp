@@ -74,8 +74,9 @@ void Probes::note_silence(const std::vector<Address>& asked) {
   }
   std::vector<std::string> names(asked.size());
   std::ranges::transform(asked, names.begin(), &Address::text);
-  note({false, fmt::format("{} {}. Check that they are running and that the invite is theirs.", kOpening,
-                           fmt::join(names, ", "))});
+  note({false, fmt::format("{} {}. Check that they are running and that the invite is theirs. If so, UDP may be "
+                           "blocked here, as it is in many offices.",
+                           kOpening, fmt::join(names, ", "))});
   if (const Address self = node_.rpc().self().address; !options_.client_only && self.host != 0) {
     reachability_.explanation += fmt::format(
         " Replies go to {}: check any --advertise, and that the firewall lets UDP out and in.", self.text());

@@ -33,8 +33,16 @@ std::string remedy_for(const Obstacle& obstacle) {
 
 std::string advice_on(const Obstacle& obstacle, std::string_view effect) {
   const Address tried{obstacle.router ? obstacle.router->outside : obstacle.advertise.host, obstacle.advertise.port};
-  return fmt::format("Strangers cannot reach this peer at {}, {}: {}, or else run this peer with --client-only.",
-                     tried.text(), effect, remedy_for(obstacle));
+  std::string advice =
+      fmt::format("Strangers cannot reach this peer at {}, {}: {}, or else run this peer with --client-only.",
+                  tried.text(), effect, remedy_for(obstacle));
+  if (obstacle.router && !obstacle.is_taken) {
+    advice += fmt::format(
+        " If your router shows another Internet address than {}, no forwarding there helps: that is "
+        "carrier NAT, unless a second router is yours, so ask your provider for a public IPv4 address.",
+        host_text(tried.host));
+  }
+  return advice;
 }
 
 }  // namespace mosaic::app

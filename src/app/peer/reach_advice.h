@@ -18,7 +18,7 @@ struct Obstacle {
   bool is_taken = false;
 };
 
-// One sentence, which says what to do. `effect` is a clause such as "so it holds no copies".
+// It says what to do. `effect` is a clause such as "so it holds no copies".
 std::string advice_on(const Obstacle& obstacle, std::string_view effect);
 
 }  // namespace mosaic::app

@@ -16,6 +16,17 @@ TEST(Invites, SurviveAsTextEvenWhenAMailerWrapsThem) {
   EXPECT_EQ(parsed->contacts, kInvite.contacts);
 }
 
+TEST(Invites, ThatRunOutAreReadWithOrWithoutTheirSponsorsId) {
+  for (const std::optional sponsor : {std::optional(dht::PeerId{7}), std::optional<dht::PeerId>()}) {
+    const Invite invite{.contacts = kInvite.contacts, .ticket = members::Ticket{.secret = {4}}, .sponsor = sponsor};
+    const std::optional<Invite> parsed = Invite::parse(invite.text());
+    ASSERT_TRUE(parsed);
+    EXPECT_EQ(parsed->ticket->secret, invite.ticket->secret);
+    EXPECT_EQ(parsed->sponsor, sponsor);
+    EXPECT_EQ(parsed->contacts, invite.contacts);
+  }
+}
+
 TEST(Invites, AnyTypoOrCutIsNoticed) {
   const std::string text = kInvite.text();
   for (size_t i = 0; i < text.size(); ++i) {
