@@ -144,9 +144,9 @@ def make_parser() -> argparse.ArgumentParser:
     return parser
 
 
-def parse_options() -> Options:
+def parse_options(arguments: list[str] | None = None) -> Options:
     parser = make_parser()
-    given = parser.parse_args()
+    given = parser.parse_args(arguments)
     try:
         given.hosts = read_hosts(given.hosts)
     except ValueError as error:

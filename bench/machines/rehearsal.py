@@ -58,7 +58,7 @@ def rehearse(options: argparse.Namespace, trial_options: list[str], folder: Path
         trials = []
         for machine in machines:
             own = ("--index", machine, "--dir", folder / str(machine))
-            command = map(str, (sys.executable, "-m", "machines", *shared, *faulted, *own, *trial_options))
+            command = map(str, (sys.executable, "-m", options.module, *shared, *faulted, *own, *trial_options))
             output = subprocess.DEVNULL if machine else subprocess.PIPE
             trials.append(cleanup.enter_context(subprocess.Popen(list(command), stdout=output, text=True)))
             cleanup.callback(trials[-1].terminate)
@@ -84,6 +84,7 @@ def main() -> int:
     )
     parser.add_argument("--machines", type=positive, required=True)
     parser.add_argument("--out", type=Path, required=True)
+    parser.add_argument("--module", default="machines", choices=("machines", "machines.dense"), help="the trial")
     parser.add_argument("--cut-share", type=float, default=0.1, help="of the machines")
     parser.add_argument("--cut-seconds", type=positive, default=25)
     parser.add_argument("--lost", type=int, default=1, help="machines, in the middle of the faulty half")

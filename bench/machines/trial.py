@@ -4,15 +4,16 @@ import functools
 import gzip
 import itertools
 import json
+import signal
 import time
 from collections.abc import Callable, Collection
 
 from local_network import CommandFailed
 from machines.digests import added
 from machines.machine import Machine
-from machines.meetings import Chair, Judge, Meetings, Member, Report, Verdict, password_from
+from machines.meetings import Chair, Judge, LostTouch, Meetings, Member, Report, Verdict, password_from
 from machines.options import STEPS, Options
-from machines.programs import StepFailed
+from machines.programs import StepFailed, Stopped, raise_stopped
 from machines.repairs import RepairWatch
 from machines.spells import FLOOD, FLOORS, RISE, Part, Spell
 from machines.summary import Summary, wrong_answers
@@ -72,6 +73,8 @@ class SeedJudge:
 
 
 class Trial:
+    ORDER: tuple[str, ...] = STEPS
+
     def __init__(self, options: Options) -> None:
         self._options = options
         self._machine = Machine(options)
@@ -101,7 +104,7 @@ class Trial:
             self._present = self._step("start", lambda _: None, lambda reports: {"present": at_work(reports)})[
                 "present"
             ]
-            for step in STEPS[:-1]:
+            for step in self.ORDER[:-1]:
                 if step in steps:
                     getattr(self, f"_{step}")()
             # For the reports that came too late for their own meetings.
@@ -312,3 +315,14 @@ class Trial:
         unfinished = file.with_suffix(".new")
         unfinished.write_bytes(gzip.compress(json.dumps(record).encode()))
         unfinished.replace(file)
+
+
+def run_to_the_end(make_trial: Callable[[], Trial]) -> int:
+    """Returns the exit code."""
+    signal.signal(signal.SIGTERM, raise_stopped)
+    signal.signal(signal.SIGINT, raise_stopped)
+    try:
+        return 0 if make_trial().run() else 1
+    except (Abandoned, LostTouch, StepFailed, Stopped) as ending:
+        say(f"ended early: {ending}")
+        return 2
