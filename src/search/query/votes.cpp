@@ -147,9 +147,8 @@ bool Findings::may_be_swamped() const {
 }
 
 uint16_t Findings::limit_of_hidden() const {
-  return may_be_swamped() ? static_cast<uint16_t>(
-                                std::min(kHiddenShareOfBackground * static_cast<float>(background), kFarthestHidden))
-                          : limit_of_near();
+  const float limit = may_be_swamped() ? kHiddenShareOfBackground * static_cast<float>(background) : limit_of_near();
+  return static_cast<uint16_t>(std::min(limit, kFarthestHidden));
 }
 
 float Findings::distinction(const storage::Hit& hit) const {
