@@ -24,7 +24,7 @@ An entry's figures and names are those of its day. The current figures are in [P
 | --- | --- |
 | reading files | [which features to keep](extraction.md), [as a viewer shows it](reading-files.md), [phones and cameras](ordinary-files.md), [too many images, or none](pictures-passed-over.md), [a third of the time](picture-wait.md), [ids on Arm](ids-on-arm.md) |
 | the verdict | [scores](scores.md), [when geometry says `copy`](copy-verdict.md), [insets](insets.md), [photographs of works](photographs-of-works.md), [further views](closer-look.md), [figures for each edit](matching-trials.md), [related pictures](related-pictures.md), [shots on another day](shots-on-another-day.md) |
-| what a search asks | [pruning](pruning.md), [a second look](second-look.md) → [one look](one-look.md) → [packing lookups by team](packing.md), [twins](twins.md), [asking fewer teams](fewer-teams.md), [one exact descriptor](lone-descriptors.md), [among 400 million images](density.md) |
+| what a search asks | [pruning](pruning.md), [a second look](second-look.md) → [one look](one-look.md) → [packing lookups by team](packing.md), [twins](twins.md), [asking fewer teams](fewer-teams.md), [the bodies of strangers](bodies-of-strangers.md), [one exact descriptor](lone-descriptors.md), [among 400 million images](density.md) |
 | what it costs | [beside Faiss](search-cost.md), [two round trips](two-rounds.md), [the asker's thread](the-askers-time.md), [an asker among 60,000 peers](cold-asker.md), [spare cores](spare-cores.md), [warm wake-ups](warm-wake-ups.md), [what wakes a peer](what-wakes-a-peer.md) |
 | vocabulary | [the handover](handover.md), [when words change](word-policy.md) → [fewer and longer words](one-look.md), [when a hot word splits](fewer-splits.md) → [reads that hurt nobody](harmless-reads.md), [border merges](border-merges.md), [checks on real peers](vocabulary-checks.md) |
 | store | [the store](store.md), [cells and signatures](cells.md), [larger than memory](cold-reads.md), [restarts that read only what changed](restarts.md), [a peer in 64 MiB](peer-memory.md), [packed codes](packed-codes.md) |

@@ -49,4 +49,4 @@ Among 1,080 images with the words of 360 peers, none of 368 ordinary searches ca
 
 **Not built:** a count of the near postings in each answer. It had looked the most promising, but a hot cluster has thousands too, and only a read of their rows would count them.
 
-`test_search_cost.py` bounds an ordinary search's records and bytes.
+`test_search_cost.py` bounds an ordinary search's records and datagrams.

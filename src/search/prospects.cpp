@@ -12,6 +12,7 @@ namespace mosaic::search {
 namespace {
 
 constexpr uint16_t kRepeatDistance = 40;
+constexpr uint16_t kTextureDistance = 120;
 
 // The weights of a descriptor's promise are a logistic fit to whether descriptors of heavy edits voted for their
 // originals. See journal/pruning.md.
@@ -84,6 +85,7 @@ std::vector<Prospect> prospects_of(std::span<const vision::Code> codes) {
         ++kindred[earlier];
         ++better_kindred[worse];
         prospects[worse].repeat |= distance < kRepeatDistance;
+        prospects[worse].is_redundant |= distance < kTextureDistance;
       });
   std::vector<uint64_t> ranks(codes.size());
   for (size_t i = 0; i < codes.size(); ++i) {

@@ -12,8 +12,10 @@ namespace mosaic::search {
 struct Prospect {
   // In the image.
   uint16_t position = 0;
-  // It is so near to a likelier code that a lookup would bring back the same hits.
+  // It is all but equal to a likelier code. Anchors depend on this.
   bool repeat = false;
+  // It shows the same texture as a likelier code, so a lookup would only bring that texture's images again.
+  bool is_redundant = false;
   // To find an original, give or take a factor.
   float chance = 0;
 };

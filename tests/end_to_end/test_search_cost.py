@@ -3,14 +3,15 @@
 from local_network import running_network
 
 IMAGES = ("--images", 2000)
-ONLY_SEARCHES = ("--publishes", 0, "--removals", 0, "--duration", 3, "--run", 1)
+ONLY_SEARCHES = ("--searches", 50, "--publishes", 0, "--removals", 0, "--duration", 3, "--run", 1)
+DATAGRAMS_OF_SEARCHES = 'mosaic_class_datagrams_sent_total{class="search"}'
 
 
 def test_an_ordinary_search_reads_little():
     with running_network(6) as network:
         network.load("preload", *IMAGES)
         network.settle()
-        peers = network.load(*IMAGES, "--searches", 50, *ONLY_SEARCHES)["peers"]
-        print(peers["records_per_search"], peers["cost_per"]["search"])
-        assert peers["records_per_search"] < 5
-        assert peers["cost_per"]["search"]["bytes"] < 60_000
+        summary = network.load(*IMAGES, *ONLY_SEARCHES)
+        assert summary["peers"]["records_per_search"] < 5
+        # At most 48 kB, where one record takes 17.
+        assert summary["peers"]["metric_sums"][DATAGRAMS_OF_SEARCHES] < 40 * summary["search"]["sent"]

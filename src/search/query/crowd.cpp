@@ -120,8 +120,7 @@ bool Crowd::is_of_the_picture() const {
 bool Crowd::may_fill_results() const {
   const bool is_of_overlay =
       most_compared_ == 0 && shortlist_.count(Standing::overlay) > shortlist_.count_possible_copies();
-  const bool had_copies = most_compared_ > 0 && is_share(filled_, findings_.size(), kLeastShareOfPicture);
-  return !shortlist_.has_enough() && (fills_all() || had_copies || has_overlay_ || (has_copies() && !is_of_overlay));
+  return !shortlist_.has_enough() && (fills_all() || has_overlay_ || (has_copies() && !is_of_overlay));
 }
 
 bool Crowd::is_cut_short() const {

@@ -12,10 +12,11 @@ namespace {
 
 // They fit one datagram.
 constexpr size_t kSampledCodes = 14;
-// A texture repeats within the query. A hit is on a detail if it is so many times nearer than the query's other codes.
-constexpr uint32_t kIsolationOfDetail = 2;
-constexpr size_t kTellingDetails = 3;
-constexpr size_t kTellingHits = 5;
+// A hit tells by how much nearer it is than the query's other codes, among which a texture repeats, and than this.
+constexpr uint16_t kFarthestRival = 500;
+// It takes three hits at half that distance, or more and fainter ones.
+constexpr float kMostWeightOfHit = 0.25F;
+constexpr float kTellingWeight = 3 * kMostWeightOfHit;
 
 // Dozens of copies recur in the lookups that they fill. Thousands do not, but they fill this share of the lookups.
 constexpr double kFilledShare = 1.0 / 3;
@@ -121,16 +122,17 @@ ProbeSamples::ProbeSamples(std::span<const Findings> findings, std::span<const v
 CodeSample ProbeSamples::sample_for(dht::Key image) const {
   CodeSample sample;
   boost::container::flat_set<uint16_t> ordinals;
-  size_t details = 0;
+  float weight = 0;
   for (const auto& [found, isolation] : lookups_) {
     if (const auto hit = std::ranges::find(found->hits, image, &storage::Hit::image); hit != found->hits.end()) {
-      details += ordinals.insert(hit->ordinal).second && isolation >= kIsolationOfDetail * hit->distance ? 1 : 0;
+      const float clearance = nearness(hit->distance, std::clamp<uint16_t>(isolation, 1, kFarthestRival));
+      weight += ordinals.insert(hit->ordinal).second ? std::min(clearance * clearance, kMostWeightOfHit) : 0;
     } else if (sample.codes.size() < kSampledCodes) {
       sample.codes.push_back(codes_[found->descriptor]);
       sample.limits.push_back(found->limit_of_hidden());
     }
   }
-  return details >= kTellingDetails || ordinals.size() >= kTellingHits ? CodeSample() : sample;
+  return weight >= kTellingWeight ? CodeSample() : sample;
 }
 
 }  // namespace mosaic::search

@@ -104,7 +104,7 @@ LookupPlan list_choices(std::span<const vision::Code> codes, LookupBudget budget
   LookupPlan certain;
   LookupPlan choices;
   choices.reserve(kUsualWords * std::min(wanted, codes.size()));
-  // With whether each is a repeat.
+  // With whether each is redundant.
   std::vector<std::pair<PlannedLookup, bool>> stop_words;
   for (std::span<const Prospect> rest = prospects; !rest.empty() && wanted > 0;) {
     const std::span<const Prospect> batch = rest.first(std::min(wanted, rest.size()));
@@ -119,8 +119,8 @@ LookupPlan list_choices(std::span<const vision::Code> codes, LookupBudget budget
       const bool is_certain = certain.size() < most_certain;
       if (own.striped && !budget.exhaustive &&
           (weighed_in_stripes == fewest || vocabulary.is_stop_word(codes[batch[i].position], own.word))) {
-        stop_words.emplace_back(lookup_of(own, Role::certain), batch[i].repeat);
-      } else if (is_certain || !batch[i].repeat) {
+        stop_words.emplace_back(lookup_of(own, Role::certain), batch[i].is_redundant);
+      } else if (is_certain || !batch[i].is_redundant) {
         --wanted;
         ++weighed;
         weighed_in_stripes += own.striped ? 1 : 0;
@@ -136,8 +136,8 @@ LookupPlan list_choices(std::span<const vision::Code> codes, LookupBudget budget
   }
   boost::sort::pdqsort_branchless(choices.begin(), choices.end(),
                                   [](const PlannedLookup& a, const PlannedLookup& b) { return a.worth > b.worth; });
-  for (const auto& [lookup, is_repeat] : stop_words) {
-    if (certain.size() < most_certain || (weighed < fewest && !is_repeat)) {
+  for (const auto& [lookup, is_redundant] : stop_words) {
+    if (certain.size() < most_certain || (weighed < fewest && !is_redundant)) {
       certain.push_back(lookup);
       ++weighed;
     }

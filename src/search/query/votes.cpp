@@ -27,7 +27,7 @@ constexpr float kNeverClose = 240;
 constexpr float kNearShareOfBackground = 0.5F;
 // The nearest of thousands of copies are nearer than this, unless they are so faint that hardly any is a copy.
 constexpr uint16_t kFarthestOfSwarm = 300;
-// Most of the others are within this share of the background, and within this distance.
+// Most of the others are within this share of the background. Farther matches than that weigh too little for a copy.
 constexpr float kHiddenShareOfBackground = 1.25F;
 constexpr float kFarthestHidden = 360;
 // The first hits of one crowd's lookups differ by less.
@@ -48,11 +48,6 @@ struct Vote {
   float weight = 0;
   vision::Keypoint keypoint;
 };
-
-float nearness(uint16_t distance, float limit) {
-  const auto own = static_cast<float>(distance);
-  return own < limit ? 1 - (own / limit) : 0;
-}
 
 // A counting sort, by each image's first vote.
 std::vector<Vote> grouped_by_image(std::span<const Vote> votes) {
@@ -122,6 +117,11 @@ float votes_for_agreement(std::span<Vote> votes, std::span<const vision::Keypoin
 }
 
 }  // namespace
+
+float nearness(uint16_t distance, float limit) {
+  const auto own = static_cast<float>(distance);
+  return own < limit ? 1 - (own / limit) : 0;
+}
 
 void Findings::add(std::span<const storage::Hit> more, uint16_t their_background) {
   if (background == 0) {

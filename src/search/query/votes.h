@@ -16,6 +16,9 @@ inline constexpr uint8_t kFirstHits = 4;
 // Chance seldom brings an image near in so many lookups.
 inline constexpr size_t kLeastRecurrence = 3;
 
+// From 1 at no distance to 0 at the limit and beyond.
+float nearness(uint16_t distance, float limit);
+
 // What the index said about one query descriptor.
 struct Findings {
   // Its position in the query.

@@ -320,5 +320,16 @@ TEST_F(PruningTest, ARepeatedTextureDoesNotUseUpTheBudget) {
   EXPECT_EQ(choose({.lookups = 80}).size(), 80);
 }
 
+TEST_F(PruningTest, NorDoesOneThatRepeatsOnlyRoughly) {
+  std::fill_n(query.codes.begin(), 16, query.codes[choose({.lookups = 1})[0].position]);
+  // Any two differ by two levels in 16 places, which is a distance of 64.
+  for (size_t i = 0; i < 16; ++i) {
+    for (size_t byte = 4 * i; byte < 4 * (i + 1); ++byte) {
+      query.codes[i][byte] ^= 0x22;
+    }
+  }
+  EXPECT_LE(chosen_below(16, query.codes.size()), kCertainDescriptors);
+}
+
 }  // namespace
 }  // namespace mosaic::search
