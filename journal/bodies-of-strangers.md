@@ -16,7 +16,7 @@ Five hits also used to spare a probe its sample, however faint they were, and in
 **Textures made the tail.** With the words of 60,000 peers and 10,000 images, the slowest searches were for pictures with a repeated texture. Up to 8% of their lookups were of it, and gave each other image with that texture five votes.
 Those searches read 15 records, widened a dozen lookups, and 0.8% of all called a roll. A code is now not looked up within 120 of a likelier one, where it was 40. By `density_bench` at 400 million, for heavy edits:
 
-| | recall@1: synthetic, bare photographs, pictures | searches that would call a roll, % |
+| | recall@1: synthetic, bare photographs, pictures | searches that would call a roll, by its first rule, % |
 | --- | --- | --- |
 | 40 | .912, .981, .987 | 0.1, 0.5, 1.1 |
 | **120** | .912, .980, .987 | 0, 0, 0.06 |

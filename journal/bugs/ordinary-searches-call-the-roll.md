@@ -40,12 +40,17 @@ A measure must keep the two ranges apart:
 | near: within half of the background | 33 to 93% | 44 to 98% |
 | close: within 0.4 of it, but at least 120 and at most 240 | 0 to 27% | 19 to 88% |
 | the same, weighed by how close | 0 to 5% | 7 to 53% |
-| **packed: within half of that** | **0 to 2%, and 5% in one search** | **7 to 62%** |
+| within half of that | 0 to 2%, and 5% in one search | 7 to 62% |
+| **packed: near, and within 120** | **the same** | **9 to 69%** |
 
-**A search now calls the roll without a verdict if a twentieth of its lookups are packed,** and then of those that end close. That replaced three shares of near lookups: a quarter, half and nine tenths, for different verdicts.
+**A search now calls the roll without a verdict if 4% of its lookups are packed,** and then of those that end close. That replaced three shares of near lookups: a quarter, half and nine tenths, for different verdicts.
 The last had its own bug in store, since strangers reach it among 40,000 images. Half had also let a wrong answer through, at 44%. Faint crowds still need their witnesses.
 
 Among 1,080 images with the words of 360 peers, none of 368 ordinary searches called a roll. They read 3.2 records and 56 kB, where it had been 34 and a median of 273. All 366 searches among 6,000 edits had the original.
+
+**We first shipped the fourth row,** and 1 of 2,045 answers on three further seeds lacked the original. Thousands of edits are their own background, which halved the limit just where it mattered.
+With the last row, and a share of 5%, none of 2,959 lacked it, on that seed and two new ones. Their least shares were 4.5, 5.7 and 6.8%, so we took 4%. By `density_bench`, at 400 million 0.4 to 0.7% of heavy edits of photographs reach 5% by strangers alone, and 1.5 to 2.2% reach 3.3%.
+Such a roll costs a round. The rule is a threshold, so a query of which fewer than four lookups meet the crowd still depends on witnesses.
 
 **Not built:** a count of the near postings in each answer. It had looked the most promising, but a hot cluster has thousands too, and only a read of their rows would count them.
 

@@ -17,8 +17,8 @@ constexpr double kLeastFilledShare = 0.25;
 constexpr double kLeastShareOfPicture = 0.5;
 // Other pictures with the query's frame or form fill most lookups. A copy shows in the rest, unless hardly any is left.
 constexpr double kLeastShareOfOthers = 0.9;
-// Strangers seldom pack a fiftieth of the lookups, and the edits of a much-copied picture pack a fourteenth or more.
-constexpr double kLeastPackedShare = 0.05;
+// Strangers seldom pack a fortieth of the lookups, and thousands of edits seldom under a twentieth.
+constexpr double kLeastPackedShare = 0.04;
 // One faint copy is pushed out of some of its lookups by strangers too.
 constexpr size_t kLeastWitnesses = 2;
 // Fewer may have a descriptor in common by chance.

@@ -142,6 +142,8 @@ uint16_t Findings::limit_of_near() const {
   return static_cast<uint16_t>(std::min(kFarthestMatch, kNearShareOfBackground * static_cast<float>(background + 1)));
 }
 
+bool Findings::is_packed() const { return is_all_near() && static_cast<float>(hits.back().distance) < kAlwaysClose; }
+
 bool Findings::may_be_swamped() const {
   return full() && !on_overlay && hits.back().distance >= limit_of_near() && hits.back().distance < kFarthestOfSwarm;
 }

@@ -57,7 +57,7 @@ struct Findings {
   // The closeness of the last hit. It is high if the descriptor is in many copies, or in many unrelated images.
   float crowding() const { return full() && !on_overlay ? closeness(hits.back()) : 0; }
   // Whether all the hits are closer than strangers come, even those of a common texture.
-  bool is_packed() const { return crowding() > 0.5F; }
+  bool is_packed() const;
 };
 
 // How far the other hits of one crowd may be.
