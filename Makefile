@@ -4,14 +4,14 @@ JOBS ?= $(shell nproc)
 
 LIBRARIES := libboost1.81-dev libsodium-dev libgcrypt20-dev libprotobuf-dev nlohmann-json3-dev libcli11-dev libfmt-dev \
   libgtest-dev libgmock-dev libxxhash-dev libvips-dev libopencv-features2d-dev libutf8proc-dev libssl-dev \
-  libseccomp-dev libde265-dev libaom-dev libminiupnpc-dev libnatpmp-dev libcurl4-openssl-dev
+  libseccomp-dev libde265-dev libaom-dev libminiupnpc-dev libnatpmp-dev libcurl4-openssl-dev libloc-dev
 BUILD_PACKAGES := clang-19 lld ccache cmake ninja-build pkg-config protobuf-compiler $(LIBRARIES)
 DEMO_PACKAGES := python3 libvips-tools lomiri-wallpapers-16.04 lomiri-wallpapers-20.04
 DEB_PACKAGES := dpkg-dev file
 # miniupnpd-nftables has the program alone. The package miniupnpd would add a service.
 TEST_PACKAGES := $(DEMO_PACKAGES) $(DEB_PACKAGES) python3-jsonschema spin gcc python3-pytest python3-numpy \
   python3-pytest-xdist chromium chromium-driver python3-selenium iproute2 nftables systemd curl openssl \
-  python3-pip python3-wheel miniupnpd-nftables
+  python3-pip python3-wheel miniupnpd-nftables libloc-database python3-location
 SYSTEM_TEST_PACKAGES := $(TEST_PACKAGES) python3-pil imagemagick fonts-dejavu-core squashfs-tools e2fsprogs nginx
 LINT_PACKAGES := clang-format-19 clang-tidy-19 mypy python3-numpy python3-selenium
 

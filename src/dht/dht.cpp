@@ -61,13 +61,13 @@ PeerInfo identify(Runtime& runtime, transport::Rpc& rpc, Store& store, const Opt
     identity.new_at = Replicas::are_any_in(store) ? "" : address;
     identity.save(store);
   }
-  const auto region = static_cast<uint32_t>(hash64(options.region));
+  const auto label = static_cast<uint32_t>(hash64(options.region));
   return {identity.id,
           rpc.self().incarnation,
           rpc.self().address,
           static_cast<uint32_t>(hash64(options.machine)),
-          region,
-          AreaFinder::last_found(store, region),
+          options.region.empty() && options.provider != 0 ? options.provider : label,
+          AreaFinder::last_found(store, label),
           identity.is_established(),
           options.is_part_time()};
 }

@@ -29,6 +29,8 @@ class Reads;
 struct Options {
   std::string machine;
   std::string region;
+  // Its number, or zero. It is the region of a peer without a label, but says nothing of distance.
+  uint32_t provider = 0;
   // Where to knock when joining, and when no remembered peer answers.
   std::vector<Address> contacts;
   // Above zero, this run founds the network once that many peers (3 or more, itself included) have joined.

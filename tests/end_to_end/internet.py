@@ -33,6 +33,8 @@ class Machine:
         self.token = None
         self.mapper = None
         self.http = None
+        # Of the peer's command.
+        self.prefix = []
         folder.mkdir()
         self.pid = self._keep(["unshare", "--net", "sleep", "1h"]).pid
         own = Path("/proc/self/ns/net").readlink()
@@ -82,7 +84,9 @@ class Machine:
 
     def start_peer(self, *options):
         options += ("--http", self.http) if self.http else ()
-        self.peer = self.start(PROGRAM, "peer", "--data", self.folder / "data", "--machine", self.folder.name, *options)
+        self.peer = self.start(
+            *self.prefix, PROGRAM, "peer", "--data", self.folder / "data", "--machine", self.folder.name, *options
+        )
 
     def status(self):
         """Empty until the peer listens."""

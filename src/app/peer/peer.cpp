@@ -15,6 +15,7 @@
 #include "app/peer/defaults.h"
 #include "app/peer/double_watch.h"
 #include "app/peer/membership.h"
+#include "app/peer/provider.h"
 #include "app/peer/publisher_key_file.h"
 #include "app/peer/reach_watch.h"
 #include "app/peer/relaying.h"
@@ -359,6 +360,9 @@ std::optional<NextRun> run_once(PeerSettings settings, bool stands_by, Router& r
   std::erase(options.dht.contacts, options.address);
   if (options.dht.machine.empty()) {
     options.dht.machine = this_machine(!options.dht.client_only);
+  }
+  if (options.dht.region.empty() && !options.dht.client_only && place.is_known() && !is_local(options.address)) {
+    options.dht.provider = provider_of(options.address, runtime.log);
   }
   // Whatever may still stop this start comes before the right to found is used up.
   const bool is_http_lost = has_lost_address(membership, "http", settings.http, http_address);

@@ -211,7 +211,7 @@ void add_place_options(CLI::App& command, PeerSettings& settings) {
       ->type_name("NAME");
   command
       .add_option("--region", settings.node.dht.region,
-                  "Peers with one label may fail together (distance is learned without it)")
+                  "Peers with one label may fail together (default: the provider of a public address)")
       ->type_name("NAME");
   command
       .add_option("--capacity", settings.node.dht.capacity,

@@ -31,12 +31,12 @@ constexpr Duration kDirectoryFillsWithin = 1min;
 
 }  // namespace
 
-uint32_t AreaFinder::last_found(const Store& store, uint32_t region) {
+uint32_t AreaFinder::last_found(const Store& store, uint32_t label) {
   const auto note = store.notes().find(kAreaNote);
   ByteReader reader(note != store.notes().end() ? std::string_view(note->second) : std::string_view());
-  const bool has_same_label = reader.read<uint32_t>() == region;
+  const bool has_same_label = reader.read<uint32_t>() == label;
   const auto area = reader.read<uint32_t>();
-  return has_same_label && reader.ok() ? area : region;
+  return has_same_label && reader.ok() ? area : label;
 }
 
 AreaFinder::AreaFinder(Context& context)
@@ -72,8 +72,7 @@ void AreaFinder::tick() {
 
 bool AreaFinder::has_common_label() {
   const Headcount& regions = context_.directory.peers().regions();
-  had_common_label_ = context_.self.region != no_region() &&
-                      is_large(regions.of(context_.self.region), regions.total(), had_common_label_);
+  had_common_label_ = label_ != no_region() && is_large(regions.of(label_), regions.total(), had_common_label_);
   return had_common_label_;
 }
 
@@ -105,7 +104,7 @@ std::optional<Task<>> AreaFinder::next_step() {
   const Time now = context_.now();
   const uint32_t own = context_.self.area;
   if (has_common_label()) {
-    move_to(now >= may_return_at_ ? context_.self.region : own);
+    move_to(now >= may_return_at_ ? label_ : own);
     return std::nullopt;
   }
   const Sighting* at_home = sighting_of(own);
@@ -203,7 +202,7 @@ void AreaFinder::move_to(uint32_t area) {
   }
   may_leave_at_.reset();
   fits_since_.reset();
-  context_.store.put_note(kAreaNote, std::string(bytes_of(context_.self.region)) + std::string(bytes_of(area)));
+  context_.store.put_note(kAreaNote, std::string(bytes_of(label_)) + std::string(bytes_of(area)));
   context_.directory.declare_area(area);
   context_.runtime.log.info(fmt::format("this peer is now in area {:08x}, of {} peers", area, size_of(area)));
 }

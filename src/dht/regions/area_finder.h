@@ -16,8 +16,8 @@ inline uint32_t area_named_after(PeerId peer) { return static_cast<uint32_t>(pee
 // for a new one if it must. No promise rests on the result. See journal/learned-regions.md.
 class AreaFinder {
  public:
-  // Where the folder's last run was, if that had the same label. Otherwise the region.
-  static uint32_t last_found(const Store& store, uint32_t region);
+  // Where the folder's last run was, if that had the same label. Otherwise the label's.
+  static uint32_t last_found(const Store& store, uint32_t label);
 
   explicit AreaFinder(Context& context);
 
@@ -56,7 +56,9 @@ class AreaFinder {
 
   Context& context_;
   std::map<uint32_t, Sighting> sightings_;
-  bool had_common_label_ = context_.self.area == context_.self.region;
+  // Unlike the region, it is never a provider, whose peers may be anywhere.
+  const uint32_t label_ = context_.options.region.empty() ? no_region() : context_.self.region;
+  bool had_common_label_ = context_.self.area == label_;
   // To the area of its label.
   Time may_return_at_;
   // Since when this peer has not found its area scattered.

@@ -25,7 +25,9 @@ using Group = std::vector<PeerInfo>;
 std::vector<PeerInfo> without_a_common_label(const PeerTable& table) {
   std::vector<PeerInfo> peers = table.near(Key{}, table.count());
   std::erase_if(peers, [&](const PeerInfo& peer) {
-    return peer.region != no_region() && is_large(table.regions().of(peer.region), table.count(), false);
+    // A provider's peers do not begin in an area of its name.
+    return peer.region != no_region() && peer.area == peer.region &&
+           is_large(table.regions().of(peer.region), table.count(), false);
   });
   return peers;
 }

@@ -94,8 +94,11 @@ class TestNetwork {
   TestPeer& add(size_t founding_peers = 0) { return add_on(std::to_string(peers.size() % machines_), founding_peers); }
 
   TestPeer& add_on(const std::string& machine, size_t founding_peers = 0, const std::string& region = "") {
-    Options options{
-        .machine = machine, .region = region, .founding_peers = founding_peers, .hubs_from_peers = hubs_from_peers_};
+    Options options{.machine = machine,
+                    .region = region,
+                    .provider = provider_of(peers.size()),
+                    .founding_peers = founding_peers,
+                    .hubs_from_peers = hubs_from_peers_};
     for (const TestPeer* peer : live()) {
       options.contacts = {peer->host.address()};
     }
@@ -193,6 +196,8 @@ class TestNetwork {
 
   simulated::World world;
   std::deque<TestPeer> peers;
+  // For the peers that are added, by their number.
+  std::function<uint32_t(size_t)> provider_of = [](size_t) { return 0; };
   std::map<Key, std::string> saved;
 
  private:
