@@ -1,6 +1,6 @@
 #pragma once
 
-#include <array>
+#include <algorithm>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -32,6 +32,7 @@ class GradeBook {
   // Valid until the next change.
   const Grade* find(Subject subject) const;
   size_t size() const { return grades_.size(); }
+  size_t count_if(auto test) const { return std::ranges::count_if(grades_, test); }
 
   // Keeps it if it is the subject's latest.
   void learn(Grade grade, Duration now);

@@ -24,9 +24,15 @@ constexpr Duration kMatesHeeded = 7s;
 // The more subjects, the more seldom each may change its grade, so that all hear of all at any size.
 constexpr Duration kGapForEachSubject = 10ms;
 constexpr Duration kLeastGap = 2s;
+// A queue goes as soon as the readers have, and would be back with them.
+constexpr Duration kLeastTimeToRecover = 4s;
 constexpr Duration kLeastLife = 30s;
+constexpr int kLeap = 3;
+constexpr int kLeapsInAGap = 8;
 constexpr int kGapsInALife = 8;
 constexpr int kRenewalsInALife = 3;
+
+constexpr size_t kMachinesForEachBadLine = 24;
 
 constexpr size_t kHeaderBytes = sizeof(uint8_t) + sizeof(uint16_t);
 constexpr uint32_t kPeerBit = 1;
@@ -39,7 +45,8 @@ uint16_t area_of(const PeerInfo& peer) { return static_cast<uint16_t>(peer.area)
 Duration bar_over(Duration norm) { return (kNotableFactor * norm) + kLeastNotableLag; }
 
 void follow(Duration& mean, Duration lag, Duration elapsed, Duration gap) {
-  mean += std::chrono::round<Duration>((lag - mean) * (1.0 * elapsed / (elapsed + (gap / 2))));
+  const Duration within = std::max(gap / 2, lag < mean ? kLeastTimeToRecover : 0s);
+  mean += std::chrono::round<Duration>((lag - mean) * (1.0 * elapsed / (elapsed + within)));
 }
 
 Duration life_with(Duration gap) { return std::max(kLeastLife, kGapsInALife * gap); }
@@ -53,6 +60,18 @@ Grades::Grades(const Clock& clock, transport::Rpc& rpc, const PeerTable& peers)
 
 Duration Grades::lag_of(const PeerInfo& peer) const {
   return std::max(lag_of(machine_of(peer)), lag_of(self_of(peer)));
+}
+
+Duration Grades::lag_of(PeerId id) const {
+  const PeerRow* row = book_.size() > 0 ? peers_.find(id) : nullptr;
+  return row != nullptr ? lag_of(row->info) : 0us;
+}
+
+bool Grades::do_many_machines_lag(Duration least) const {
+  const size_t lagging = book_.count_if([least](GradeBook::Grade grade) {
+    return (static_cast<uint32_t>(grade.subject) & kPeerBit) == 0 && grade.lag() >= least;
+  });
+  return lagging > std::max<size_t>(peers_.machine_count() / kMachinesForEachBadLine, 1);
 }
 
 Duration Grades::lag_of(Subject subject) const {
@@ -84,9 +103,8 @@ void Grades::alight(Address from, std::string_view bytes, std::optional<Duration
   if (!is_from_mate || peers_.machine_count() == 1) {
     usual_.add(lag);
   }
-  // A slow sender's datagrams are old wherever they go.
-  if (age && is_near && !is_from_mate && !is_slow) {
-    meter_.add_age(*age);
+  if (age && is_near && !is_from_mate) {
+    meter_.add_age(from, *age, is_slow ? lag : 0us);
   }
   while (reader.rest().size() >= sizeof(GradeBook::Grade)) {
     const Duration now = rpc_.shared_clock().now();
@@ -131,7 +149,8 @@ void Grades::review(Duration elapsed) {
   const Duration of_machine = of_mates_.reached_by_most(of_mates_.count_since(now - kMatesHeeded), now - kMatesHeeded);
   const PeerTable::Mates& mates = peers_.mates();
   if (!mates.empty() && mates.begin()->second == self.id) {
-    follow(mean_of_machine_, of_machine, elapsed, gap_for(machine_of(self)));
+    // Most mates take seconds to be heard, in which a queue on their common line would grow by as much.
+    follow(mean_of_machine_, std::max(of_machine, meter_.queue()), elapsed, gap_for(machine_of(self)));
     grade(machine_of(self), mean_of_machine_, usual_.value());
   }
   if (mates.size() > 1) {
@@ -148,8 +167,10 @@ void Grades::grade(Subject subject, Duration mean, Duration norm) {
   const Duration bar = bar_over(norm);
   const Duration due = mean > (told > 0us ? bar * 2 / 3 : bar) ? mean - usual_.value() : 0us;
   const bool has_changed = due > 2 * told || told > 2 * due;
+  // A growing queue must not pass for the slight lag that it began as.
+  const Duration least_age = due > kLeap * std::max(told, kLeastNotableLag) ? gap / kLeapsInAGap : gap;
   if (last == nullptr ? has_changed
-                      : (has_changed && last->age(now) >= gap) ||
+                      : (has_changed && last->age(now) >= least_age) ||
                             (told > 0us && last->age(now) >= life_with(gap) / kRenewalsInALife)) {
     book_.learn(GradeBook::Grade::of(subject, due, now), now);
   }

@@ -19,6 +19,9 @@ class Grades final : private transport::Rider {
   // How much longer than its distance explains a request to the peer is likely to take. Zero for all but the slow.
   // It is a hint, and some seconds old.
   Duration lag_of(const PeerInfo& peer) const;
+  Duration lag_of(PeerId id) const;
+  // More than have a bad line by chance.
+  bool do_many_machines_lag(Duration least) const;
 
  private:
   void board(size_t room, std::string& out) override;

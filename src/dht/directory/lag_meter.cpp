@@ -21,6 +21,8 @@ constexpr int kMeansInCap = 6;
 // A line that has become longer for good passes for a slow one for about this many round trips.
 constexpr int kRoundTripsToFollowDistance = 3'600;
 
+constexpr Duration kShortestQueue = 20ms;
+
 constexpr size_t kMostPaths = 24;
 constexpr Duration kPathLife = 60s;
 // A path counts if it is timed regularly, as those of heartbeats are.
@@ -47,7 +49,22 @@ Duration LagMeter::Mean::read(double kept) {
   return last_read_;
 }
 
-void LagMeter::add_age(Duration age) { ages_.add(std::min(age, kLeastCap + (kMeansInCap * ages_.last_read()))); }
+void LagMeter::add_age(Address from, Duration age, Duration its_lag) {
+  const auto same = std::ranges::find(arrivals_, from, &Arrival::from);
+  *(same != arrivals_.end() ? same : std::ranges::min_element(arrivals_, {}, &Arrival::at)) = {from, clock_.now(),
+                                                                                               age - its_lag};
+  // A slow sender's datagrams are old wherever they go.
+  if (its_lag == 0us) {
+    ages_.add(std::min(age, kLeastCap + (kMeansInCap * ages_.last_read())));
+  }
+}
+
+Duration LagMeter::queue() const {
+  const auto [first, last] = std::ranges::minmax(arrivals_, {}, &Arrival::at);
+  // What one stall has held up comes at once.
+  const bool stands = first.at > clock_.now() - kLongestGap && last.at > first.at + kShortestQueue;
+  return stands ? std::max(std::ranges::min(arrivals_, {}, &Arrival::delay).delay, 0us) : 0us;
+}
 
 void LagMeter::add_round_trip(Address other, Duration round_trip) {
   // Zero stands for none, and a jump of the calendar can make it less.
@@ -96,7 +113,7 @@ Duration LagMeter::read() {
   const double kept = std::exp(-1.0 * (clock_.now() - std::exchange(read_at_, clock_.now())) / kFadesWithin);
   // One path says nothing of this end.
   on_paths_ = neighbours >= 2 ? least : std::chrono::floor<Duration>(on_paths_ * kept);
-  return std::max(on_paths_, ages_.read(kept)) + waits_.read(kept);
+  return std::max({on_paths_, ages_.read(kept), queue()}) + waits_.read(kept);
 }
 
 }  // namespace mosaic::dht

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <boost/container/flat_map.hpp>
 
 #include "runtime/clock.h"
@@ -15,8 +16,9 @@ class LagMeter {
   explicit LagMeter(const Clock& clock) : clock_(clock) {}
 
   void add_wait(Duration waited) { waits_.add(waited); }
-  // The rest are for peers on other machines, and this one for those that are near and not slow.
-  void add_age(Duration age);
+  // The rest are for peers on other machines, and this one for those that are near. `its_lag` is zero unless the
+  // sender says that it is slow.
+  void add_age(Address from, Duration age, Duration its_lag);
   void add_round_trip(Address other, Duration round_trip);
   void add_loss(Address other);
   // Or the only quick peer of a team would take the others' lag for its own.
@@ -24,6 +26,8 @@ class LagMeter {
 
   // Call it every second or more often.
   Duration read();
+  // The part that has held up all the last requests, beyond their senders' lags.
+  Duration queue() const;
 
  private:
   // Since the last reading, or over several if they had few samples. Without any it fades.
@@ -53,7 +57,15 @@ class LagMeter {
     void add_excess(Duration sample);
   };
 
+  struct Arrival {
+    Address from;
+    Time at = Time::min();
+    Duration delay{};
+  };
+
   const Clock& clock_;
+  // From different senders.
+  std::array<Arrival, 4> arrivals_;
   boost::container::flat_map<Address, Path> paths_;
   Time read_at_ = clock_.now();
   Duration on_paths_{};

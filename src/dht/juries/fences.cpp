@@ -65,13 +65,14 @@ std::optional<PeerInfo> Fences::teller_of(int64_t slot) const {
   // Juries that are neighbours share a range in a small network, and the next slot must have another teller.
   constexpr int64_t kStride = 73;
   const auto jury = static_cast<Jury>(slot * kStride % kJuries);
-  for (const PeerInfo& holder : directory_.route(key_of_jury(jury)).value_or(Route{}).holders) {
+  std::vector<PeerInfo> holders = directory_.route(key_of_jury(jury)).value_or(Route{}).holders;
+  std::erase_if(holders, [this](const PeerInfo& holder) {
     const auto is_late = [&](const Asked& asked) { return asked.teller == holder.id && asked.late_at <= clock_.now(); };
-    if (!directory_.is_out(holder.id) && !rpc_.is_silent(holder.address) && std::ranges::none_of(calls_, is_late)) {
-      return holder;
-    }
-  }
-  return std::nullopt;
+    return directory_.is_out(holder.id) || rpc_.is_silent(holder.address) || std::ranges::any_of(calls_, is_late);
+  });
+  // A telling takes hundreds of datagrams at once, which would bury a slow machine.
+  const auto lag_of = [this](const PeerInfo& holder) { return directory_.grades().lag_of(holder); };
+  return holders.empty() ? std::nullopt : std::optional(std::ranges::min(holders, {}, lag_of));
 }
 
 void Fences::ask_again_after(Duration wait) {

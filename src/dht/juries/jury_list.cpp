@@ -47,7 +47,7 @@ Duration JuryList::time_of(const JuryVoter& voter) const {
   const auto timing = timings_.find(voter.id);
   const Time now = clock_.now();
   const Duration unanswered = timing != timings_.end() ? now - timing->second.unanswered_since.value_or(now) : 0s;
-  return std::min(std::max(usual_time_of(voter).value_or(kUntimed), unanswered), kWorst);
+  return std::min(std::max(usual_time_of(voter).value_or(kUntimed) + lag_of(voter), unanswered), kWorst);
 }
 
 Duration JuryList::time_of(const Voters& voters) const {

@@ -30,6 +30,7 @@ class JuryList {
   Duration time_of(const JuryVoter& voter) const;
   // The same, but as of its last answer.
   std::optional<Duration> usual_time_of(const JuryVoter& voter) const;
+  Duration lag_of(const JuryVoter& voter) const { return directory_.grades().lag_of(voter.id); }
   // Of the last voter that is needed.
   Duration time_of(const Voters& voters) const;
   // Jurors of an earlier epoch than this have been replaced, or overruled by a recovery.

@@ -68,9 +68,10 @@ void Poll::send(std::span<const Jury> juries, bool to_all_voters, std::optional<
       continue;
     }
     const JuryList::Voters voters = context_.list.voters_of(jury);
-    const size_t wanted = to_all_voters ? voters.peers.size() : voters.majority + kSpareVoters;
-    for (const JuryVoter& voter : std::span(voters.peers).first(std::min(wanted, voters.peers.size()))) {
-      if (std::ranges::count(count.asked, voter.contact.incarnation) == 0) {
+    for (size_t place = 0; const JuryVoter& voter : voters.peers) {
+      const bool is_needed = to_all_voters || place < voters.majority;
+      const bool is_spare = place++ < voters.majority + kSpareVoters && context_.list.lag_of(voter) == 0us;
+      if ((is_needed || is_spare) && std::ranges::count(count.asked, voter.contact.incarnation) == 0) {
         count.asked.push_back(voter.contact.incarnation);
         messages.try_emplace(voter.contact.incarnation, voter, matter_)
             .first->second.second.items.push_back({jury, voters.digest});
@@ -105,8 +106,10 @@ void Poll::call(const JuryVoter& voter, Summons summons) {
     }
     context.calls.erase(call);
   };
+  // Behind a deep queue, a poll that gave up on its replies would be repeated for ever, and keep that queue full.
+  const Duration timeout = kCallTimeout + (kQueuesInPatience * context_.rpc.congestion());
   *call = context_.rpc.start(voter.contact, matter_.to_tell > 0s ? kTellMethod : kHearMethod, std::move(body),
-                             {.timeout = kCallTimeout, .resend = false}, std::move(on_reply));
+                             {.timeout = timeout, .resend = false}, std::move(on_reply));
 }
 
 void Poll::take_reply(const Summons& summons, Incarnation from, std::string_view body) {

@@ -6,7 +6,7 @@
 
 #include "dht/common_wire.h"
 #include "dht/gather.h"
-#include "dht/placement/harmless_reads.h"
+#include "dht/placement/harmless_loads.h"
 #include "dht/placement/neighbourhood.h"
 #include "dht/placement/shape.h"
 
@@ -85,7 +85,8 @@ double Loads::typical_reads() const {
 
 Share Loads::share(Load load, double ranges) const {
   const auto peers = static_cast<double>(std::max<size_t>(context_.directory.peer_count(), 1));
-  const double empty = std::max(kLeastInNetwork.bytes / peers, kLeastAtPeer.bytes);
+  const double empty = std::max(
+      {kLeastInNetwork.bytes / peers, kLeastAtPeer.bytes, harmless_bytes_of_a_range(context_.directory.peer_count())});
   return {(load.bytes + (ranges * empty)) / (mean_.bytes + (std::max(mean_ranges_, 1.0) * empty)),
           load.reads_per_second / typical_reads()};
 }

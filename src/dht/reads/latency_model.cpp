@@ -58,7 +58,12 @@ LatencyModel::Peer& LatencyModel::exception_for(PeerId id) {
 }
 
 Duration LatencyModel::expected(const PeerInfo& peer) {
-  Duration delay = region_of(peer).median.value();
+  Region& region = region_of(peer);
+  // Labels may be near each other. Then a slow holder with this peer's own must not draw its reads.
+  if (const auto round_trip = region.guessed ? rpc_.round_trip(peer.address) : std::nullopt) {
+    region.median = {0.5, std::min(region.median.value(), 2 * (*round_trip + kNearGuess))};
+  }
+  Duration delay = region.median.value();
   if (const auto found = exceptions_.find(peer.id); found != exceptions_.end()) {
     const Peer& known = found->second;
     const Time now = clock_.now();

@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kHeadStart = 50ms;
 constexpr Duration kPatienceWithSilence = 250ms;
 constexpr Duration kSignOfQueue = 100ms;
+// A grade is a mean, and its first follows a queue only so far.
+constexpr Duration kGradeOfAQueue = 10ms;
 constexpr Duration kUntimedRoundTrip = 100ms;
 constexpr Duration kTurn = 200ms;
 constexpr Duration kPause = 500ms;
@@ -151,10 +153,12 @@ Task<Inquests::Finding> Inquests::examine(Config config, PeerInfo suspect, bool 
     }
   }
   const Duration queued = kSignOfQueue + round_trips;
-  const bool has_queue = context_.neighbours[suspect.incarnation].recent_round_trip(context_.now()) > queued;
-  // One machine's queue is a bad line.
-  const bool may_be_overload =
-      context_.has_teams() && (has_queue || !opinions.missing().empty()) && machines_further_than(queued) > 1;
+  const Grades& grades = context_.directory.grades();
+  const bool has_queue = context_.neighbours[suspect.incarnation].recent_round_trip(context_.now()) > queued ||
+                         grades.lag_of(suspect) >= kGradeOfAQueue;
+  // One machine's queue is a bad line. Grades tell of a new one a second before heartbeats do.
+  const bool may_be_overload = context_.has_teams() && (has_queue || !opinions.missing().empty()) &&
+                               (machines_further_than(queued) > 1 || grades.do_many_machines_lag(kGradeOfAQueue));
   co_return may_be_overload&& opinions.finding() == Finding::late ? Finding::nothing : opinions.finding();
 }
 

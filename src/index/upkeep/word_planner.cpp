@@ -6,7 +6,7 @@
 
 #include "dht/config.h"
 #include "dht/directory/directory.h"
-#include "dht/placement/harmless_reads.h"
+#include "dht/placement/harmless_loads.h"
 #include "storage/run.h"
 
 namespace mosaic::index {

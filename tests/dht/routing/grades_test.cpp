@@ -224,9 +224,33 @@ TEST_F(LagMeterTest, KeepsTheNeighboursDistancesThroughCallsToManyStrangers) {
 
 TEST_F(LagMeterTest, TakesOneLongStallElsewhereForLittle) {
   for (int request = 0; request < 16; ++request) {
-    meter.add_age(request == 8 ? 400ms : 0ms);
+    meter.add_age({.host = 2U + request}, request == 8 ? 400ms : 0ms, 0ms);
   }
   EXPECT_LT(meter.read(), 1ms);
+}
+
+TEST_F(LagMeterTest, SeesAQueueInFourRequestsEvenFromSendersThatSayTheyAreSlow) {
+  for (uint32_t sender = 0; sender < 4; ++sender) {
+    EXPECT_EQ(meter.queue(), 0us);
+    world.run_for(40ms);
+    meter.add_age({.host = 2 + sender}, 300ms + (sender * 20ms), 5ms);
+  }
+  EXPECT_EQ(meter.queue(), 295ms);
+  EXPECT_GE(meter.read(), 295ms);
+  meter.add_age({.host = 9}, 400ms, 400ms);
+  EXPECT_EQ(meter.queue(), 0us);
+}
+
+TEST_F(LagMeterTest, TakesNeitherOneSenderNorOneBurstForAQueue) {
+  for (int request = 0; request < 8; ++request) {
+    world.run_for(40ms);
+    meter.add_age({.host = 2}, 300ms, 5ms);
+  }
+  EXPECT_EQ(meter.queue(), 0us);
+  for (uint32_t sender = 0; sender < 4; ++sender) {
+    meter.add_age({.host = 3 + sender}, 300ms, 5ms);
+  }
+  EXPECT_EQ(meter.queue(), 0us);
 }
 
 TEST(GradeBookTest, KeepsTheLatestWordAcrossTheStampsWrap) {
