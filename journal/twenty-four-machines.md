@@ -1,4 +1,4 @@
-# 6,000 peers on 24 machines, with a constant control plane and a new door
+# 6, 000 peers on 24 machines, with a constant control plane and a new door
 
 ## The question
 
@@ -98,3 +98,7 @@ At three times the share, as a second spell, both of the first two builds passed
 
 **What stands in the way.** The check of epochs and the service pull against each other. The slow machines cannot bear their writes, and suspending their peers is what lets the rest go on: the last row has a third of the epochs, and serves less.
 Either the slow must shed their writes without an epoch, or the check should count the datagrams of votes, which fell twelvefold for a suspension. A first spell also serves less than a second. That is not traced, and the runs are too noisy to rank neighbouring rows.
+
+## The third borrowing
+
+`bench/starved.py --budget` now [passes](a-queue-that-begins.md), with and without labels. The question is the one above: do 6,000 peers with default settings carry their share as a step, three times of three, beside the machines that their hosts starve?

@@ -12,7 +12,6 @@ constexpr Duration kStampUnit = 250ms;
 constexpr uint32_t kStampMask = (1U << 24) - 1;
 constexpr size_t kMostGrades = 65'536;
 constexpr size_t kMostNews = 32;
-constexpr size_t kGradesInADatagram = 8;
 
 uint32_t stamp_at(Duration now) { return static_cast<uint32_t>(now / kStampUnit) & kStampMask; }
 
@@ -45,7 +44,7 @@ void GradeBook::learn(Grade grade, Duration now) {
 }
 
 void GradeBook::tell(size_t room, std::string& out) {
-  const size_t places = std::min({room / sizeof(Grade), kGradesInADatagram, grades_.size()});
+  const size_t places = std::min(room / sizeof(Grade), grades_.size());
   const size_t for_news = places < grades_.size() ? std::min(places * 3 / 4, news_.size()) : 0;
   for (size_t place = 0; place < places; ++place) {
     append(out, place < for_news ? news_[next_news_++ % news_.size()] : grades_[next_++ % grades_.size()]);

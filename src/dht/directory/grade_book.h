@@ -42,7 +42,7 @@ class GradeBook {
     std::erase_if(news_, test);
   }
 
-  // Appends a few in at most `room` bytes: some of the news, and some of all, each in turn.
+  // Appends as many as fit `room` bytes: some of the news, and some of all, each in turn.
   void tell(size_t room, std::string& out);
 
  private:

@@ -35,10 +35,14 @@ constexpr int kRenewalsInALife = 3;
 constexpr size_t kMachinesForEachBadLine = 24;
 
 constexpr size_t kHeaderBytes = sizeof(uint8_t) + sizeof(uint16_t);
+constexpr size_t kGradesInADatagram = 8;
+constexpr size_t kLeastPlacesForPeers = 2;
 constexpr uint32_t kPeerBit = 1;
 
 Subject machine_of(const PeerInfo& peer) { return Subject{peer.machine << 1}; }
 Subject self_of(const PeerInfo& peer) { return Subject{static_cast<uint32_t>(peer.id) | kPeerBit}; }
+
+bool is_peer(Subject subject) { return (static_cast<uint32_t>(subject) & kPeerBit) != 0; }
 
 uint16_t area_of(const PeerInfo& peer) { return static_cast<uint16_t>(peer.area); }
 
@@ -63,19 +67,17 @@ Duration Grades::lag_of(const PeerInfo& peer) const {
 }
 
 Duration Grades::lag_of(PeerId id) const {
-  const PeerRow* row = book_.size() > 0 ? peers_.find(id) : nullptr;
+  const PeerRow* row = of_machines_.size() + of_peers_.size() > 0 ? peers_.find(id) : nullptr;
   return row != nullptr ? lag_of(row->info) : 0us;
 }
 
 bool Grades::do_many_machines_lag(Duration least) const {
-  const size_t lagging = book_.count_if([least](GradeBook::Grade grade) {
-    return (static_cast<uint32_t>(grade.subject) & kPeerBit) == 0 && grade.lag() >= least;
-  });
+  const size_t lagging = of_machines_.count_if([least](GradeBook::Grade grade) { return grade.lag() >= least; });
   return lagging > std::max<size_t>(peers_.machine_count() / kMachinesForEachBadLine, 1);
 }
 
 Duration Grades::lag_of(Subject subject) const {
-  const GradeBook::Grade* grade = book_.find(subject);
+  const GradeBook::Grade* grade = (is_peer(subject) ? of_peers_ : of_machines_).find(subject);
   return grade != nullptr ? grade->lag() : 0us;
 }
 
@@ -86,7 +88,10 @@ void Grades::board(size_t room, std::string& out) {
   if (room >= kHeaderBytes && takes_part()) {
     append(out, transport::queue_code(own_));
     append(out, area_of(peers_.self()));
-    book_.tell(room - kHeaderBytes, out);
+    const size_t end = out.size() + std::min(room - kHeaderBytes, kGradesInADatagram * sizeof(GradeBook::Grade));
+    const size_t for_peers = std::min(of_peers_.size(), kLeastPlacesForPeers) * sizeof(GradeBook::Grade);
+    of_machines_.tell(end - std::min(end, out.size() + for_peers), out);
+    of_peers_.tell(end - out.size(), out);
   }
 }
 
@@ -109,7 +114,7 @@ void Grades::alight(Address from, std::string_view bytes, std::optional<Duration
   while (reader.rest().size() >= sizeof(GradeBook::Grade)) {
     const Duration now = rpc_.shared_clock().now();
     if (const auto grade = reader.read<GradeBook::Grade>(); !has_expired(grade, now)) {
-      book_.learn(grade, now);
+      book_of(grade.subject).learn(grade, now);
     }
   }
 }
@@ -128,8 +133,10 @@ bool Grades::is_mate(Address other) const {
   return next != peers_.mates().end() && next->first == other;
 }
 
+GradeBook& Grades::book_of(Subject subject) { return is_peer(subject) ? of_peers_ : of_machines_; }
+
 Duration Grades::gap_for(Subject subject) const {
-  const size_t subjects = (static_cast<uint32_t>(subject) & kPeerBit) != 0 ? peers_.count() : peers_.machine_count();
+  const size_t subjects = is_peer(subject) ? peers_.count() : peers_.machine_count();
   return std::max<Duration>(kLeastGap, kGapForEachSubject * static_cast<int64_t>(subjects));
 }
 
@@ -139,18 +146,21 @@ bool Grades::has_expired(GradeBook::Grade grade, Duration now) const {
 
 void Grades::review(Duration elapsed) {
   const Time now = reviewed_at_ = clock_.now();
-  book_.forget_if([this, shared = rpc_.shared_clock().now()](auto grade) { return has_expired(grade, shared); });
+  for (GradeBook* book : {&of_machines_, &of_peers_}) {
+    book->forget_if([this, shared = rpc_.shared_clock().now()](auto grade) { return has_expired(grade, shared); });
+  }
   if (!takes_part()) {
     return;
   }
   const PeerInfo& self = peers_.self();
   own_ = meter_.read();
   of_mates_.add(self.address, own_, now);
-  const Duration of_machine = of_mates_.reached_by_most(of_mates_.count_since(now - kMatesHeeded), now - kMatesHeeded);
+  // Most mates take seconds to be heard, in which a queue on their common line would grow by as much.
+  const Duration of_machine = std::max(
+      meter_.queue(), of_mates_.reached_by_most(of_mates_.count_since(now - kMatesHeeded), now - kMatesHeeded));
   const PeerTable::Mates& mates = peers_.mates();
   if (!mates.empty() && mates.begin()->second == self.id) {
-    // Most mates take seconds to be heard, in which a queue on their common line would grow by as much.
-    follow(mean_of_machine_, std::max(of_machine, meter_.queue()), elapsed, gap_for(machine_of(self)));
+    follow(mean_of_machine_, of_machine, elapsed, gap_for(machine_of(self)));
     grade(machine_of(self), mean_of_machine_, usual_.value());
   }
   if (mates.size() > 1) {
@@ -162,7 +172,7 @@ void Grades::review(Duration elapsed) {
 void Grades::grade(Subject subject, Duration mean, Duration norm) {
   const Duration gap = gap_for(subject);
   const Duration now = rpc_.shared_clock().now();
-  const GradeBook::Grade* last = book_.find(subject);
+  const GradeBook::Grade* last = book_of(subject).find(subject);
   const Duration told = lag_of(subject);
   const Duration bar = bar_over(norm);
   const Duration due = mean > (told > 0us ? bar * 2 / 3 : bar) ? mean - usual_.value() : 0us;
@@ -172,7 +182,7 @@ void Grades::grade(Subject subject, Duration mean, Duration norm) {
   if (last == nullptr ? has_changed
                       : (has_changed && last->age(now) >= least_age) ||
                             (told > 0us && last->age(now) >= life_with(gap) / kRenewalsInALife)) {
-    book_.learn(GradeBook::Grade::of(subject, due, now), now);
+    book_of(subject).learn(GradeBook::Grade::of(subject, due, now), now);
   }
 }
 

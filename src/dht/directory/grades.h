@@ -33,6 +33,7 @@ class Grades final : private transport::Rider {
   bool takes_part() const;
   bool is_mate(Address other) const;
   Duration lag_of(Subject subject) const;
+  GradeBook& book_of(Subject subject);
   // The least time between two grades of the subject.
   Duration gap_for(Subject subject) const;
   bool has_expired(GradeBook::Grade grade, Duration now) const;
@@ -44,7 +45,9 @@ class Grades final : private transport::Rider {
   transport::Rpc& rpc_;
   const PeerTable& peers_;
   LagMeter meter_;
-  GradeBook book_;
+  // Apart, so that the news of many peers does not crowd out that of their machine.
+  GradeBook of_machines_;
+  GradeBook of_peers_;
   // Lags, as their peers measure them: this one's, that of the quicker ones elsewhere, and those on this machine.
   Duration own_{};
   RunningQuantile usual_;

@@ -22,6 +22,7 @@ constexpr int kMeansInCap = 6;
 constexpr int kRoundTripsToFollowDistance = 3'600;
 
 constexpr Duration kShortestQueue = 20ms;
+constexpr int kLagsInAnAge = 4;
 
 constexpr size_t kMostPaths = 24;
 constexpr Duration kPathLife = 60s;
@@ -50,12 +51,15 @@ Duration LagMeter::Mean::read(double kept) {
 }
 
 void LagMeter::add_age(Address from, Duration age, Duration its_lag) {
-  const auto same = std::ranges::find(arrivals_, from, &Arrival::from);
-  *(same != arrivals_.end() ? same : std::ranges::min_element(arrivals_, {}, &Arrival::at)) = {from, clock_.now(),
-                                                                                               age - its_lag};
   // A slow sender's datagrams are old wherever they go.
   if (its_lag == 0us) {
     ages_.add(std::min(age, kLeastCap + (kMeansInCap * ages_.last_read())));
+  }
+  // Under load most senders are a little slow. Only one whose lag may explain the age says nothing of a queue here.
+  if (age < kShortestQueue || age > kLagsInAnAge * its_lag) {
+    auto* const same = std::ranges::find(arrivals_, from, &Arrival::from);
+    Arrival& replaced = same != arrivals_.end() ? *same : *std::ranges::min_element(arrivals_, {}, &Arrival::at);
+    replaced = {from, clock_.now(), age - its_lag};
   }
 }
 

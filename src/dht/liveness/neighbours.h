@@ -40,6 +40,7 @@ struct Neighbour {
   Time said_at = Time::min();
   Time next_inquest{};
   Time refereed_at = Time::min();
+  Time doubted_at = Time::min();
   Time found_late_at = Time::min();
 
   // Trials.

@@ -108,7 +108,13 @@ Share Loads::share_of_holders(const Config& config) const {
 }
 
 double Loads::reads_of_holders(const Config& config) const {
-  return typical_reads() * std::max(share_of_holders(config).reads, kTrustInOneHolder * share(own()).reads);
+  // It also serves the reads of its slow fellows, but only for as long as they are slow.
+  const std::vector<PeerInfo> holders = config.peers(Role::serving);
+  const auto quick = static_cast<double>(std::ranges::count_if(holders, [this](const PeerInfo& holder) {
+    return holder == context_.self || context_.directory.grades().lag_of(holder) == 0us;
+  }));
+  const double trust = kTrustInOneHolder * quick / static_cast<double>(std::max<size_t>(holders.size(), 1));
+  return typical_reads() * std::max(share_of_holders(config).reads, trust * share(own()).reads);
 }
 
 bool Loads::hears_of_peer_below(double limit) const {

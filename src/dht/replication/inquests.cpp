@@ -157,8 +157,14 @@ Task<Inquests::Finding> Inquests::examine(Config config, PeerInfo suspect, bool 
   const bool has_queue = context_.neighbours[suspect.incarnation].recent_round_trip(context_.now()) > queued ||
                          grades.lag_of(suspect) >= kGradeOfAQueue;
   // One machine's queue is a bad line. Grades tell of a new one a second before heartbeats do.
-  const bool may_be_overload = context_.has_teams() && (has_queue || !opinions.missing().empty()) &&
-                               (machines_further_than(queued) > 1 || grades.do_many_machines_lag(kGradeOfAQueue));
+  const bool do_many_lag = grades.do_many_machines_lag(kGradeOfAQueue);
+  bool may_be_overload = context_.has_teams() && (has_queue || !opinions.missing().empty()) &&
+                         (machines_further_than(queued) > 1 || do_many_lag);
+  // The suspect's own grade may still be in its queue, and comes before another inquest ends.
+  if (do_many_lag && opinions.finding() == Finding::late) {
+    Time& doubted_at = context_.neighbours.edit(suspect.incarnation, context_.now()).doubted_at;
+    may_be_overload |= std::exchange(doubted_at, context_.now()) < context_.now() - kVerdictLife;
+  }
   co_return may_be_overload&& opinions.finding() == Finding::late ? Finding::nothing : opinions.finding();
 }
 

@@ -237,7 +237,9 @@ TEST_F(LagMeterTest, SeesAQueueInFourRequestsEvenFromSendersThatSayTheyAreSlow) 
   }
   EXPECT_EQ(meter.queue(), 295ms);
   EXPECT_GE(meter.read(), 295ms);
-  meter.add_age({.host = 9}, 400ms, 400ms);
+  meter.add_age({.host = 9}, 400ms, 300ms);
+  EXPECT_EQ(meter.queue(), 295ms);
+  meter.add_age({.host = 10}, 0ms, 0ms);
   EXPECT_EQ(meter.queue(), 0us);
 }
 
