@@ -282,6 +282,8 @@ void add_network_metrics(Metrics& metrics, search::Node& node) {
               std::chrono::duration<double>(node.rpc().queue_delay()).count());
   metrics.add("mosaic_congestion_seconds", "The standing queue here or at a middling peer. It closes the door.",
               std::chrono::duration<double>(node.rpc().congestion()).count());
+  metrics.add("mosaic_lag_seconds", "How much slower than usual others take this peer to be. Readers avoid it if so.",
+              std::chrono::duration<double>(node.dht().directory().grades().lag_of(node.dht().self())).count());
   metrics.add("mosaic_retry_balance", "Extra messages that this peer can still afford.",
               node.rpc().retries().balance());
 }

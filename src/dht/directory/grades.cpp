@@ -71,9 +71,12 @@ Duration Grades::lag_of(PeerId id) const {
   return row != nullptr ? lag_of(row->info) : 0us;
 }
 
+size_t Grades::count_machines(Duration least_lag) const {
+  return of_machines_.count_if([least_lag](GradeBook::Grade grade) { return grade.lag() >= least_lag; });
+}
+
 bool Grades::do_many_machines_lag(Duration least) const {
-  const size_t lagging = of_machines_.count_if([least](GradeBook::Grade grade) { return grade.lag() >= least; });
-  return lagging > std::max<size_t>(peers_.machine_count() / kMachinesForEachBadLine, 1);
+  return count_machines(least) > std::max<size_t>(peers_.machine_count() / kMachinesForEachBadLine, 1);
 }
 
 Duration Grades::lag_of(Subject subject) const {

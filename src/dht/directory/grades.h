@@ -20,6 +20,7 @@ class Grades final : private transport::Rider {
   // It is a hint, and some seconds old.
   Duration lag_of(const PeerInfo& peer) const;
   Duration lag_of(PeerId id) const;
+  size_t count_machines(Duration least_lag) const;
   // More than have a bad line by chance.
   bool do_many_machines_lag(Duration least) const;
 

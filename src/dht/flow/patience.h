@@ -2,17 +2,16 @@
 
 #include <functional>
 
-#include "transport/rpc.h"
+#include "runtime/clock.h"
 
 namespace mosaic::dht {
 
-// A timer for a wait whose end would make more work. Under pressure it goes on for as long as `has_hope`.
+// A timer for a wait whose end would make more work. It goes on for as long as `goes_on` says.
 class Patience {
  public:
-  Patience(Clock& clock, const transport::Rpc& rpc, std::function<bool()> has_hope, std::function<void()> on_end)
+  Patience(Clock& clock, std::function<bool()> goes_on, std::function<void()> on_end)
       : clock_(clock),
-        pressure_(rpc.pressure()),
-        has_hope_(std::move(has_hope)),
+        goes_on_(std::move(goes_on)),
         on_end_(std::move(on_end)),
         timer_(clock) {}
 
@@ -21,14 +20,12 @@ class Patience {
  private:
   void look_at(Time when, Duration gap) {
     timer_.set(when, [this, gap] {
-      const bool goes_on = (pressure_.on_publishes() > 0 || pressure_.is_strained()) && has_hope_();
-      goes_on ? look_at(clock_.now() + gap, gap) : on_end_();
+      goes_on_() ? look_at(clock_.now() + gap, gap) : on_end_();
     });
   }
 
   Clock& clock_;
-  const transport::Pressure& pressure_;
-  std::function<bool()> has_hope_;
+  std::function<bool()> goes_on_;
   std::function<void()> on_end_;
   Timer timer_;
 };

@@ -18,7 +18,7 @@ constexpr double cost_of_news(size_t peers) {
 // few hundredths of a core.
 constexpr double harmless_reads_per_second(size_t peers) { return 125 * cost_of_news(peers); }
 
-// Each range counts for so many bytes besides its own. That is about a megabyte for a peer.
-constexpr double harmless_bytes_of_a_range(size_t peers) { return (128 << 10) * cost_of_news(peers); }
+// A peer may store this much more than the mean one, however many times as much that is.
+constexpr double harmless_excess_bytes(size_t peers) { return (1 << 20) * cost_of_news(peers); }
 
 }  // namespace mosaic::dht

@@ -83,12 +83,19 @@ double Loads::typical_reads() const {
                    kLeastAtPeer.reads_per_second, harmless_reads_per_second(peers)});
 }
 
-Share Loads::share(Load load, double ranges) const {
+double Loads::bytes_of_empty_range() const {
   const auto peers = static_cast<double>(std::max<size_t>(context_.directory.peer_count(), 1));
-  const double empty = std::max(
-      {kLeastInNetwork.bytes / peers, kLeastAtPeer.bytes, harmless_bytes_of_a_range(context_.directory.peer_count())});
-  return {(load.bytes + (ranges * empty)) / (mean_.bytes + (std::max(mean_ranges_, 1.0) * empty)),
-          load.reads_per_second / typical_reads()};
+  return std::max(kLeastInNetwork.bytes / peers, kLeastAtPeer.bytes);
+}
+
+double Loads::typical_bytes() const { return mean_.bytes + (std::max(mean_ranges_, 1.0) * bytes_of_empty_range()); }
+
+double Loads::harmless_share_of_data() const {
+  return 1 + (harmless_excess_bytes(context_.directory.peer_count()) / typical_bytes());
+}
+
+Share Loads::share(Load load, double ranges) const {
+  return {(load.bytes + (ranges * bytes_of_empty_range())) / typical_bytes(), load.reads_per_second / typical_reads()};
 }
 
 Share Loads::share(const wire::Load& load) const {

@@ -51,6 +51,8 @@ class Loads {
   Share share(const wire::Load& load) const;
   // The most data that one of them has, and their mean reads: readers favour the quickest, and no move changes that.
   Share share_of_holders(const Config& config) const;
+  // Up to this, no range is moved for data alone.
+  double harmless_share_of_data() const;
   // Their mean rate, or nearly this peer's own if that is more. For a capacity of 1.
   double reads_of_holders(const Config& config) const;
   // Whether a sampled, reliable peer has less than this share, both of the load and of the ranges.
@@ -70,6 +72,8 @@ class Loads {
   void note_repair(const Replica& replica, const Config& next);
 
  private:
+  double bytes_of_empty_range() const;
+  double typical_bytes() const;
   struct Sample {
     Time taken;
     wire::Load load;

@@ -20,6 +20,8 @@ constexpr Duration kWatchInterval = 100ms;
 // The next holder is asked after this long. An inquiry stays open for longer than a new epoch takes.
 constexpr Duration kInquiryGap = 500ms;
 constexpr Duration kInquiryTime = 6s;
+constexpr Duration kShortQueue = 10ms;
+constexpr Duration kLongestQueueAwaited = 1500ms;
 constexpr size_t kMaxKeysInInquiry = 16;
 constexpr size_t kMaxSilences = 1024;
 constexpr size_t kMaxAsked = 1024;
@@ -27,6 +29,18 @@ constexpr size_t kMaxAsked = 1024;
 bool has_other_first_holder(const Directory& directory, Key key, const PeerInfo& holder) {
   const std::optional<Route> route = directory.route(key);
   return route && !route->holders.empty() && route->holders.front().incarnation != holder.incarnation;
+}
+
+// Asking again within a queue that is known would only lengthen it. A parcel also waits for the other holders.
+Duration known_queue(const Directory& directory, const Detours::Errand& errand) {
+  const Grades& grades = directory.grades();
+  Duration lag = grades.lag_of(errand.holder);
+  if (!errand.led_keys.empty() && grades.count_machines(kSilence) > 0) {
+    for (const PeerInfo& holder : directory.route(errand.key).value_or(Route{}).holders) {
+      lag = std::max(lag, grades.lag_of(holder));
+    }
+  }
+  return grades.do_many_machines_lag(kShortQueue) ? std::min(lag, kLongestQueueAwaited) : 0s;
 }
 
 }  // namespace
@@ -70,6 +84,7 @@ Detours::Detours(Context& context, OnOverdue on_overdue) : context_(context), on
 
 Task<std::optional<transport::Reply>> Detours::call(Errand errand, std::string body) {
   const Incarnation holder = errand.holder.incarnation;
+  errand.usual_hold += 2 * known_queue(context_.directory, errand);
   const transport::CallOptions options{
       .timeout = errand.timeout, .expected_hold = errand.usual_hold, .patient = errand.patient};
   Trip trip{.errand = std::move(errand),
@@ -160,7 +175,8 @@ void Detours::take_detour(Trip& trip, const PeerInfo& go_between) {
   const transport::CallOptions options{.timeout = trip.began + errand.timeout - context_.now(),
                                        .expected_hold = errand.usual_hold};
   // A queue on the line looks like a broken path, and a second copy would only lengthen it.
-  if (!body || options.timeout <= 0s || context_.rpc.is_congested() || !context_.rpc.retries().spend(Odds::best)) {
+  const bool has_queue = context_.rpc.is_congested() || context_.directory.grades().lag_of(errand.holder) >= kSilence / 2;
+  if (!body || options.timeout <= 0s || has_queue || !context_.rpc.retries().spend(Odds::best)) {
     return;
   }
   wire::Relay relay;

@@ -60,6 +60,14 @@ struct Schedule {
   Duration limit;
 };
 
+// Nearly every share has a posting for the slowest machine, and a second try would meet the same queue.
+bool has_slow_machine(const Context& context) { return context.directory.grades().count_machines(kRoundTrip) > 0; }
+
+bool do_queues_explain_lateness(const Context& context) {
+  const transport::Pressure& pressure = context.rpc.pressure();
+  return pressure.on_publishes() > 0 || pressure.is_strained() || has_slow_machine(context);
+}
+
 Task<> then_set(Task<WriteResult> write, Promise<> over) {
   co_await write;
   over.set();
@@ -187,7 +195,8 @@ Task<std::optional<transport::Reply>> Hubs::ask(PeerInfo hub, size_t zone, std::
     // In a flood all hubs are late, and a second share would only add to it.
     const bool is_flood = context_.rpc.pressure().on_publishes() > 0 || context_.rpc.is_congested();
     const std::optional<PeerInfo> reserve = hub_of(zone, 1);
-    if (!is_flood && reserve && reserve != hub && call.request() &&
+    const bool waits_for_others = call.was_heard() && has_slow_machine(context_);
+    if (!is_flood && !waits_for_others && reserve && reserve != hub && call.request() &&
         context_.rpc.retries().spend(transport::RetryAccount::Odds::good)) {
       ++counters_.shares_repeated;
       second = context_.rpc.start(reserve->contact(), method::kHubWrite, std::string(*call.request()), options,
@@ -203,7 +212,7 @@ Task<std::optional<transport::Reply>> Hubs::ask(PeerInfo hub, size_t zone, std::
     call.was_heard() ? overdue.set(now + schedule.usual_time + kReserveAfter, ask_reserve) : ask_reserve();
   });
   Patience patience(
-      context_.clock(), context_.rpc, [&call] { return call.was_heard(); }, [&answer] { answer.set(std::nullopt); });
+      context_.clock(), [&] { return call.was_heard() && do_queues_explain_lateness(context_); }, [&answer] { answer.set(std::nullopt); });
   patience.set(now, schedule.limit + kRoundTrip);
   co_return co_await answer.future();
 }
@@ -295,8 +304,8 @@ Task<> Hubs::pass_on(std::shared_ptr<Collection> collection) {
     }
   };
   const Promise<> over(context_.clock());
-  const auto is_awaited = [&] { return context_.now() < collection->began + kLongestCall; };
-  Patience patience(context_.clock(), context_.rpc, is_awaited, [&over] { over.set(); });
+  const auto is_awaited = [&] { return context_.now() < collection->began + kLongestCall && do_queues_explain_lateness(context_); };
+  Patience patience(context_.clock(), is_awaited, [&over] { over.set(); });
   patience.set(collection->began, schedule.limit);
   TaskScope writing;
   writing.spawn(

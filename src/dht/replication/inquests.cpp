@@ -157,7 +157,8 @@ Task<Inquests::Finding> Inquests::examine(Config config, PeerInfo suspect, bool 
   const bool has_queue = context_.neighbours[suspect.incarnation].recent_round_trip(context_.now()) > queued ||
                          grades.lag_of(suspect) >= kGradeOfAQueue;
   // One machine's queue is a bad line. Grades tell of a new one a second before heartbeats do.
-  const bool do_many_lag = grades.do_many_machines_lag(kGradeOfAQueue);
+  // Among hundreds of machines many always lag, so that excuses only a queue which a publish can get through.
+  const bool do_many_lag = grades.do_many_machines_lag(kGradeOfAQueue) && context_.neighbours.lateness(suspect.incarnation, context_.now()) < kLease;
   bool may_be_overload = context_.has_teams() && (has_queue || !opinions.missing().empty()) &&
                          (machines_further_than(queued) > 1 || do_many_lag);
   // The suspect's own grade may still be in its queue, and comes before another inquest ends.
