@@ -10,18 +10,13 @@ namespace mosaic::dht {
 class Patience {
  public:
   Patience(Clock& clock, std::function<bool()> goes_on, std::function<void()> on_end)
-      : clock_(clock),
-        goes_on_(std::move(goes_on)),
-        on_end_(std::move(on_end)),
-        timer_(clock) {}
+      : clock_(clock), goes_on_(std::move(goes_on)), on_end_(std::move(on_end)), timer_(clock) {}
 
   void set(Time since, Duration usual) { look_at(since + usual, usual / 4); }
 
  private:
   void look_at(Time when, Duration gap) {
-    timer_.set(when, [this, gap] {
-      goes_on_() ? look_at(clock_.now() + gap, gap) : on_end_();
-    });
+    timer_.set(when, [this, gap] { goes_on_() ? look_at(clock_.now() + gap, gap) : on_end_(); });
   }
 
   Clock& clock_;

@@ -156,7 +156,8 @@ void Balancer::watch() {
     const Time due = context_.now() + std::chrono::duration_cast<Duration>(patience * (1 + context_.scale()));
     trouble = !goes_on ? Trouble{} : trouble.look_at == Time::max() ? Trouble{due} : trouble;
   };
-  const double busy_data = has_newcomer ? 1 : std::max(kBusy.data, has_full_holder ? 0 : loads_.harmless_share_of_data());
+  const double busy_data =
+      has_newcomer ? 1 : std::max(kBusy.data, has_full_holder ? 0 : loads_.harmless_share_of_data());
   note(data_, moves ? most.data > busy_data && !data_shifts : has_full_holder, kDataPatience);
   note(reads_, ((moves && most.reads > kBusy.reads) || (balances && has_misfit)) && !reads_fall, kReadPatience);
   note(strays_, moves && context_.scale() * (1 - loosest) > kLoosestTie, kStrayPatience);

@@ -175,7 +175,8 @@ void Detours::take_detour(Trip& trip, const PeerInfo& go_between) {
   const transport::CallOptions options{.timeout = trip.began + errand.timeout - context_.now(),
                                        .expected_hold = errand.usual_hold};
   // A queue on the line looks like a broken path, and a second copy would only lengthen it.
-  const bool has_queue = context_.rpc.is_congested() || context_.directory.grades().lag_of(errand.holder) >= kSilence / 2;
+  const bool has_queue =
+      context_.rpc.is_congested() || context_.directory.grades().lag_of(errand.holder) >= kSilence / 2;
   if (!body || options.timeout <= 0s || has_queue || !context_.rpc.retries().spend(Odds::best)) {
     return;
   }

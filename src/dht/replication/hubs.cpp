@@ -212,7 +212,8 @@ Task<std::optional<transport::Reply>> Hubs::ask(PeerInfo hub, size_t zone, std::
     call.was_heard() ? overdue.set(now + schedule.usual_time + kReserveAfter, ask_reserve) : ask_reserve();
   });
   Patience patience(
-      context_.clock(), [&] { return call.was_heard() && do_queues_explain_lateness(context_); }, [&answer] { answer.set(std::nullopt); });
+      context_.clock(), [&] { return call.was_heard() && do_queues_explain_lateness(context_); },
+      [&answer] { answer.set(std::nullopt); });
   patience.set(now, schedule.limit + kRoundTrip);
   co_return co_await answer.future();
 }
@@ -304,7 +305,9 @@ Task<> Hubs::pass_on(std::shared_ptr<Collection> collection) {
     }
   };
   const Promise<> over(context_.clock());
-  const auto is_awaited = [&] { return context_.now() < collection->began + kLongestCall && do_queues_explain_lateness(context_); };
+  const auto is_awaited = [&] {
+    return context_.now() < collection->began + kLongestCall && do_queues_explain_lateness(context_);
+  };
   Patience patience(context_.clock(), is_awaited, [&over] { over.set(); });
   patience.set(collection->began, schedule.limit);
   TaskScope writing;

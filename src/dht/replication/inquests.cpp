@@ -17,6 +17,9 @@ constexpr Duration kPatienceWithSilence = 250ms;
 constexpr Duration kSignOfQueue = 100ms;
 // A grade is a mean, and its first follows a queue only so far.
 constexpr Duration kGradeOfAQueue = 10ms;
+// A grade may be half of the lag, and a publish passes that queue up to six times.
+constexpr Duration kGradeOfTheSwamped = 750ms;
+constexpr size_t kMachinesForEachSpared = 8;
 constexpr Duration kUntimedRoundTrip = 100ms;
 constexpr Duration kTurn = 200ms;
 constexpr Duration kPause = 500ms;
@@ -67,13 +70,29 @@ Task<> Inquests::open_after(Incarnation suspect, Duration wait) {
 
 void Inquests::open(Incarnation suspect, bool is_silent) {
   const Time due = std::max(context_.neighbours[suspect].next_inquest, all_were_late_at_ + kPauseWhileAllAreLate);
-  const bool is_due = context_.now() >= due && !context_.neighbours.has_queues();
-  const Config* config = is_due ? range_shared_with(suspect) : nullptr;
-  if (config == nullptr || !context_.account.spend(ControlAccount::Need::epoch)) {
+  const Config* config = context_.now() >= due ? range_shared_with(suspect) : nullptr;
+  if (config == nullptr) {
     return;
   }
-  context_.neighbours.edit(suspect, context_.now()).next_inquest = Time::max();
-  tasks_.spawn(hold(*config, config->members[*config->place_of(suspect)].peer, is_silent));
+  const PeerInfo& peer = config->members[*config->place_of(suspect)].peer;
+  if (is_swamped(peer)) {
+    Neighbour& swamped = context_.neighbours.edit(suspect, context_.now());
+    swamped.found_late_at = context_.now();
+    swamped.next_inquest = context_.now() + (kVerdictLife / 2);
+    on_verdict_();
+  } else if (!context_.neighbours.has_queues() && context_.account.spend(ControlAccount::Need::epoch)) {
+    context_.neighbours.edit(suspect, context_.now()).next_inquest = Time::max();
+    tasks_.spawn(hold(*config, peer, is_silent));
+  }
+}
+
+bool Inquests::is_swamped(const PeerInfo& suspect) const {
+  const Grades& grades = context_.directory.grades();
+  const size_t spared = std::max<size_t>(context_.directory.peers().machine_count() / kMachinesForEachSpared, 1);
+  return grades.lag_of(suspect) >= kGradeOfTheSwamped &&
+         context_.neighbours.lateness(suspect.incarnation, context_.now()) >= kLease &&
+         grades.lag_of(context_.self) < kGradeOfTheSwamped / 2 &&
+         grades.count_machines(kGradeOfTheSwamped / 2) <= spared;
 }
 
 Task<> Inquests::hold(Config config, PeerInfo suspect, bool is_silent) {
@@ -158,7 +177,8 @@ Task<Inquests::Finding> Inquests::examine(Config config, PeerInfo suspect, bool 
                          grades.lag_of(suspect) >= kGradeOfAQueue;
   // One machine's queue is a bad line. Grades tell of a new one a second before heartbeats do.
   // Among hundreds of machines many always lag, so that excuses only a queue which a publish can get through.
-  const bool do_many_lag = grades.do_many_machines_lag(kGradeOfAQueue) && context_.neighbours.lateness(suspect.incarnation, context_.now()) < kLease;
+  const bool do_many_lag = grades.do_many_machines_lag(kGradeOfAQueue) &&
+                           context_.neighbours.lateness(suspect.incarnation, context_.now()) < kLease;
   bool may_be_overload = context_.has_teams() && (has_queue || !opinions.missing().empty()) &&
                          (machines_further_than(queued) > 1 || do_many_lag);
   // The suspect's own grade may still be in its queue, and comes before another inquest ends.

@@ -28,6 +28,9 @@ class Inquests {
 
   // One in which both this peer and that run are holders.
   const Config* range_shared_with(Incarnation run) const;
+  // Its own grade says that no publish gets through its queue, and so few machines have one that the others can do
+  // without them. That needs no referee, and no overload excuses it.
+  bool is_swamped(const PeerInfo& suspect) const;
   Task<> open_after(Incarnation suspect, Duration wait);
   Task<> hold(Config config, PeerInfo suspect, bool is_silent);
   Task<Finding> examine(Config config, PeerInfo suspect, bool is_silent);
