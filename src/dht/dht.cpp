@@ -127,6 +127,7 @@ struct Dht::Parts {
         replicator(context, replicas, detours),
         writer(context, detours),
         hubs(context, writer, admission) {
+    admission.heed([this] { return directory.grades().own_lag(); });
     level.consult(directory);
     context.self.is_part_time = is_part_time();
     context.neighbours.on_demand([this] { reconfigurer.review_soon(); });

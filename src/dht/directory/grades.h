@@ -20,6 +20,8 @@ class Grades final : private transport::Rider {
   // It is a hint, and some seconds old.
   Duration lag_of(const PeerInfo& peer) const;
   Duration lag_of(PeerId id) const;
+  // This peer's, as it measures it just now. It counts only as far as its grade bears it out.
+  Duration own_lag() const { return std::min(own_, 2 * lag_of(peers_.self())); }
   size_t count_machines(Duration least_lag) const;
   // More than have a bad line by chance.
   bool do_many_machines_lag(Duration least) const;

@@ -30,6 +30,11 @@ constexpr Duration kTimeForAFloodToShow = 1s;
 constexpr Duration kQueueForOneWrite = 20ms;
 constexpr Duration kQueueForManyWrites = 3ms;
 
+// A search passes its own peer's queue four times, and a publish about eight.
+constexpr Duration kLagOfASearch = 250ms;
+constexpr Duration kLagOfAPublish = 600ms;
+constexpr double kStepsAtTwiceTheLag = 4;
+
 constexpr Duration kNotableGap = 10ms;
 constexpr double kLeastShareOfMemory = 0.8;
 
@@ -40,6 +45,7 @@ constexpr uint64_t kBytesPerSecondOfAPublish = uint64_t{16} * 1024;
 
 constexpr std::string_view kOverloaded = "the network is overloaded; try again shortly";
 constexpr std::string_view kWritesYield = "the network is overloaded, and publishes must wait; try again shortly";
+constexpr std::string_view kLineIsSlow = "this peer's machine or line is overloaded; try again shortly, or elsewhere";
 constexpr std::string_view kTooManyWrites = "this peer is at its limit of writes in flight; try again shortly";
 constexpr std::string_view kUploadIsFull = "this peer's upload limit allows no more at once; try again shortly";
 
@@ -55,6 +61,10 @@ bool is_within(size_t limit, size_t running, double client_share) {
 
 double Admission::draw_lot(double client_share) {
   return std::exponential_distribution(std::numbers::ln2)(random_) - std::log2(client_share);
+}
+
+double Admission::lag_beyond(Duration bearable) const {
+  return kStepsAtTwiceTheLag * (own_lag_() - bearable) / bearable;
 }
 
 bool Admission::is_one_of_few(size_t running) const {
@@ -79,6 +89,10 @@ Task<Ticket> Admission::admit_search(Time deadline, double client_share) {
   }
   const transport::Pressure& pressure = rpc_.pressure();
   const double lot = draw_lot(client_share);
+  if (lot < lag_beyond(kLagOfASearch)) {
+    ++counters_.searches_refused;
+    co_return Ticket::refused(kLineIsSlow);
+  }
   const Time give_up = std::min(deadline, clock_.now() + kLongestSearchWait);
   const bool has_lost = lot < pressure.on_searches();
   const bool may_wait = part_of(waiting_searches_, client_share) < kMostSearchesWaiting;
@@ -130,6 +144,9 @@ Task<Ticket> Admission::wait_for_room(Time deadline, double client_share) {
   }
   const transport::Pressure& pressure = rpc_.pressure();
   const double lot = draw_lot(client_share);
+  if (lot < lag_beyond(kLagOfAPublish)) {
+    co_return Ticket::refused(kLineIsSlow);
+  }
   const Time give_up = last_moment_to_write(deadline);
   const Time sees_until = std::min(clock_.now() + kTimeForAFloodToShow, give_up);
   const Ticket waiting = Ticket::counted_in(waiting_writes_);

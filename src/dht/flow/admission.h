@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 
 #include "dht/flow/ticket.h"
 #include "dht/flow/write_window.h"
@@ -56,11 +57,16 @@ class Admission {
   void expect_thin_line() { window_.begin_small(); }
   uint64_t upload_limit() const { return upload_bytes_per_second_; }
 
+  // A peer that hears little sees the queue on its line only now and then, but its machine's grade lasts.
+  void heed(std::function<Duration()> own_lag) { own_lag_ = std::move(own_lag); }
+
   const Counters& counters() const { return counters_; }
 
  private:
   // The pressure that a request withstands. Each step halves the share of those that do.
   double draw_lot(double client_share);
+  // The steps by which this peer's own lag is more than a request bears.
+  double lag_beyond(Duration bearable) const;
   bool is_quiet_enough_beside(size_t writes) const;
   Time last_moment_to_write(Time deadline) const;
   bool is_one_of_few(size_t running) const;
@@ -72,6 +78,7 @@ class Admission {
   Clock& clock_;
   Random& random_;
   transport::Rpc& rpc_;
+  std::function<Duration()> own_lag_ = [] { return Duration(); };
   size_t searches_ = 0;
   size_t writes_ = 0;
   size_t waiting_searches_ = 0;
