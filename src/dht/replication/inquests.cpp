@@ -17,7 +17,9 @@ constexpr Duration kPatienceWithSilence = 250ms;
 constexpr Duration kSignOfQueue = 100ms;
 // A grade is a mean, and its first follows a queue only so far.
 constexpr Duration kGradeOfAQueue = 10ms;
-// A grade may be half of the lag, and a publish passes that queue up to six times.
+// A publish makes two through a machine's queue: as its first holder's, and as another's.
+constexpr Duration kLongestPassableRoundTrip = 5s;
+// A grade follows a growing queue from afar.
 constexpr Duration kGradeOfTheSwamped = 750ms;
 constexpr size_t kMachinesForEachSpared = 8;
 constexpr Duration kUntimedRoundTrip = 100ms;
@@ -90,7 +92,7 @@ bool Inquests::is_swamped(const PeerInfo& suspect) const {
   const Grades& grades = context_.directory.grades();
   const size_t spared = std::max<size_t>(context_.directory.peers().machine_count() / kMachinesForEachSpared, 1);
   return grades.lag_of(suspect) >= kGradeOfTheSwamped &&
-         context_.neighbours.lateness(suspect.incarnation, context_.now()) >= kLease &&
+         context_.neighbours.lateness(suspect.incarnation, context_.now()) >= kLongestPassableRoundTrip &&
          grades.lag_of(context_.self) < kGradeOfTheSwamped / 2 &&
          grades.count_machines(kGradeOfTheSwamped / 2) <= spared;
 }
@@ -177,8 +179,9 @@ Task<Inquests::Finding> Inquests::examine(Config config, PeerInfo suspect, bool 
                          grades.lag_of(suspect) >= kGradeOfAQueue;
   // One machine's queue is a bad line. Grades tell of a new one a second before heartbeats do.
   // Among hundreds of machines many always lag, so that excuses only a queue which a publish can get through.
-  const bool do_many_lag = grades.do_many_machines_lag(kGradeOfAQueue) &&
-                           context_.neighbours.lateness(suspect.incarnation, context_.now()) < kLease;
+  const bool do_many_lag =
+      grades.do_many_machines_lag(kGradeOfAQueue) &&
+      context_.neighbours.lateness(suspect.incarnation, context_.now()) < kLongestPassableRoundTrip;
   bool may_be_overload = context_.has_teams() && (has_queue || !opinions.missing().empty()) &&
                          (machines_further_than(queued) > 1 || do_many_lag);
   // The suspect's own grade may still be in its queue, and comes before another inquest ends.
