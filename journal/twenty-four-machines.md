@@ -102,3 +102,5 @@ Either the slow must shed their writes without an epoch, or the check should cou
 ## The third borrowing
 
 `bench/starved.py --budget` now [passes](a-queue-that-begins.md), with and without labels. The question is the one above: do 6,000 peers with default settings carry their share as a step, three times of three, beside the machines that their hosts starve?
+
+They did, four times of four. A fourth borrowing asks whether the cures for what that flood showed work there, and whether the upload limit that sets itself throttles starved machines, before 256 machines are paid for.
