@@ -37,7 +37,7 @@ We read the changes to existing tests of the level, the sync, the store, crowds,
 | test | what was no longer played | outcome |
 | --- | --- | --- |
 | 146 system tests of syncs, now stories | which notes are read, the sender, the cache and real looks | a system test that plays them on real peers was written, and had not landed yet |
-| two tests of a line that overflows | a short buffer | Playing it again showed [a bug](bugs/short-buffers-are-overrun.md), and the new door far worse at it than the old |
+| two tests of a line that overflows | a short buffer | Playing it again showed [a bug](short-buffers.md), and the new door far worse at it than the old |
 | `Teams.TenTimesWhatTheLinesCarry` | It passed at 0.6.0, and is an expected failure | listed as a regression |
 | two tests of a flood that comes back, and those of a longer path's first seconds | those faults | reported |
 | `Teams.AClientShedsSearchesWhileTheHoldersAreCongested` | delay on the lines. It plays waits for threads | reported |

@@ -69,7 +69,7 @@ On real peers, `bench/starved.py` at the full share, one run each on a busy comp
 | One slow machine is outvoted | Its peers were most of a small network's senders. They now have one voice |
 | A short excess on the line is a queue | Paths that became 30 ms longer made 64 racing publishes go one at a time |
 | Then the first 50 ms can always be left out | Floods on 12 peers' lines kept 56 to 89% of the peak on six seeds, and got holders suspended. Counting them under pressure gave 91 to 101% |
-| Ages make the share of lost datagrams needless | [A short buffer](bugs/short-buffers-are-overrun.md) overflows unseen |
+| Ages make the share of lost datagrams needless | [A short buffer](short-buffers.md) overflows unseen |
 | One ebb suits every size | After control had become cheaper, floods among 12 peers missed their limits. Below 48 peers the ebb is now up to four times as quick, and the few that always get in need queues under 25 ms, not 50. That passed seven seeds on lines and three on processors. We chose it on those seeds |
 | The ebb can quicken whenever nobody queues | It overshot the capacity by half before any queue showed |
 

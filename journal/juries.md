@@ -243,7 +243,7 @@ We guessed at a teller on a thin line, and at hearings whose three juries must a
 | change | why | gain |
 | --- | --- | --- |
 | Records rest on the hearing | A search then confirms nothing, and has one kind of read. `--always-confirm` goes. | The calm p99 among 120 peers fell from 75 to 52 ms. On 24 machines confirmations had been 5 to 7 datagrams of a peer's second. |
-| A message of several datagrams is finished, though its call is hedged | Confirmations had spread the records' replies by chance. Without them all came at once, and [overran short buffers](bugs/short-buffers-are-overrun.md). | 75% of the usual searches complete on such lines, then 100%. |
+| A message of several datagrams is finished, though its call is hedged | Confirmations had spread the records' replies by chance. Without them all came at once, and [overran short buffers](short-buffers.md). | 75% of the usual searches complete on such lines, then 100%. |
 | A queue on the own line shuts the door only after 0.5 s | A search's last replies are those of slow peers, so the last seven ages were a biased sample. Healthy peers refused searches beside one capped machine. | Refusals in 0 of 5 seeds. Subtracting the queue that the senders report failed, since a datagram that has queued reports an old one. Waiting 1 s was too slow for a real queue. |
 | Late jurors are replaced only when a search waits for them | Under three times the load, hearings had grown from 3 to 26 datagrams of a peer's second, mostly for searches that were late anyway. | Not measured alone. |
 | But no later than 0.3 s after the first read | The first form was wrong. A search whose reads took all its time had none left for that or for rechecks, and was `busy`. | With one team of 16 peers dead, 7 of 20 seeds passed, and now all. That also needed a second panel to be paid for like a hedge. |

@@ -175,9 +175,6 @@ void Caller::on_silence(Call& call) {
 
 void Caller::note_progress(Call& call, bool was_only_late) {
   const bool was_resent = std::exchange(call.awaits_rescue, false);
-  if (call.is_pursued()) {
-    meter_.line().add_delivery(was_resent && !was_only_late);
-  }
   if (was_resent && !was_only_late && channel_.rider() != nullptr) {
     channel_.rider()->note_loss(call.to.address);
   }

@@ -228,15 +228,17 @@ void Channel::tell_meter(Contact from, const Frame& frame) {
   // A guest could shut every door.
   if (!is_guest(from.incarnation)) {
     // Nobody follows a guest's time, so it may be ahead for good.
-    if (!is_guest(self_.incarnation)) {
-      meter_.add_age(from.address, age_of(frame));
+    const Duration age = is_guest(self_.incarnation) ? 0us : age_of(frame);
+    if (frame.kind == FrameKind::request) {
+      meter_.add_request(from.address, age);
     }
     meter_.line().add_reach(from.address, queue_of(frame.reach));
     meter_.pressure().hear_level(from.address, frame.level / kCodesInAStep);
     meter_.add_report(from.address,
                       {.queue = queue_of(frame.queue),
                        .strain = strain_of(frame.strain),
-                       .lateness = frame.lateness != 0 ? std::optional(strain_of(frame.lateness)) : std::nullopt});
+                       .lateness = frame.lateness != 0 ? std::optional(strain_of(frame.lateness)) : std::nullopt},
+                      {.age = age, .reach = queue_of(frame.reach), .is_reply = !is_from_caller(frame)});
   }
 }
 
@@ -287,6 +289,7 @@ bool Channel::accept(const Envelope& envelope, const Frame& frame, std::string_v
     }
     return for_this_run;
   }
+  const int64_t missing_before = sessions_.missing();
   const Sessions::Verdict verdict =
       for_this_run ? sessions_.accept_from(envelope.sender, envelope.sequence) : Sessions::Verdict::past_era;
   if (verdict == Sessions::Verdict::fresh) {
@@ -294,6 +297,7 @@ bool Channel::accept(const Envelope& envelope, const Frame& frame, std::string_v
     if (is_guest(envelope.sender)) {
       return true;
     }
+    meter_.add_arrival(frame.sender(), sessions_.missing() - missing_before);
     routes_.heard_from({.address = frame.sender(), .incarnation = envelope.sender});
     if (versions_ != nullptr) {
       versions_->note_same(frame.sender());

@@ -50,6 +50,7 @@ class Channel {
   void ask_for_version(Address silent);
 
   Contact self() const { return self_; }
+  const Sessions& sessions() const { return sessions_; }
   Routes& routes() { return routes_; }
   Counters& counters() { return counters_; }
   UploadLimit& upload_limit() { return upload_limit_; }

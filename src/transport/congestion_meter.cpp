@@ -1,15 +1,22 @@
 #include "transport/congestion_meter.h"
 
 #include <algorithm>
-#include <boost/container/static_vector.hpp>
 #include <cmath>
 #include <utility>
+
+#include "runtime/bytes.h"
+#include "runtime/hash.h"
 
 namespace mosaic::transport {
 namespace {
 
 // A report counts until the next heartbeat is due.
 constexpr Duration kMemory = 1200ms;
+// A queue delivers all the time, so none stands that nobody has reported for this long.
+constexpr Duration kReportsOfAQueueApart = 300ms;
+// Searches get round a few machines with this strain, but writes do not, and suspensions would spread.
+constexpr double kStrainOfASwampedMachine = 8;
+constexpr size_t kSeveralMachines = 3;
 // Peers that have fallen quiet count as content, or the last few that speak would be a majority.
 constexpr Duration kQuietPeersCount = 30s;
 // A search needs every range, so it is the busier peers that count: a fifth of them, and enough more that a sample
@@ -22,13 +29,15 @@ constexpr size_t kMachinesToOutvoteOne = 3;
 // A search bears this long, on top of its round trips. That counts for so long at its peer, and at those that hear it.
 constexpr Duration kBearableSearch = 200ms;
 constexpr int kRoundTripsOfASearch = 2;
-constexpr Duration kLatenessTold = 3s;
+constexpr Duration kLatenessTold = 1s;
 constexpr Duration kLatenessHeeded = 5s;
-// A short queue overflows before it is long, so losses are a strain once most searches take this many times what they
-// bear. Lines that merely lose datagrams delay them less.
-constexpr double kLatenessOfOverflow = 2;
-// The last replies to a search are those of slow peers, and for about this long they look like a queue at this end.
-constexpr Duration kStragglersTrickle = 500ms;
+// A short queue overflows before it is long. These shares of losses are a strain of one, as far as they make most
+// searches that late. Lines that merely lose datagrams do so one by one, and delay searches less.
+constexpr double kBearableLossInRuns = 0.025;
+constexpr double kLatenessOfRuns = 1.0 / 3;
+constexpr double kBearableLoss = 0.06;
+constexpr double kLatenessOfLoss = 2;
+constexpr double kMostStrainOfLosses = 5;
 // The congestion fades, or hedges would fill each lull.
 constexpr Duration kMostRemembered = 120ms;
 constexpr int kTimeForEachFade = 14;
@@ -40,7 +49,7 @@ using Figures = boost::container::static_vector<std::pair<Figure, Address>, 32>;
 // The highest that `enough` of them reach, or a majority. Of three machines or more, none decides that alone.
 // REQUIRES: the highest come first.
 template <typename Figure>
-Figure reached_by(Figures<Figure> figures, size_t enough, const Machines& machines) {
+Figure reached_by(Figures<Figure> figures, size_t enough) {
   const auto needed = [&] { return std::min((figures.size() / 2) + 1, enough); };
   // One alone says nothing.
   const auto reached = [&] { return figures.size() < 2 ? Figure{} : figures[needed() - 1].first; };
@@ -48,21 +57,15 @@ Figure reached_by(Figures<Figure> figures, size_t enough, const Machines& machin
   if (by_all == Figure{}) {
     return by_all;
   }
-  const auto machine_of = [&machines](Address peer) {
-    const auto found = machines.find(peer);
-    return found == machines.end() ? std::nullopt : std::optional(found->second);
-  };
-  boost::container::flat_map<uint32_t, size_t> peers_on;
-  for (const auto& [figure, peer] : figures) {
-    if (const std::optional<uint32_t> machine = machine_of(peer)) {
-      ++peers_on[*machine];
-    }
+  boost::container::flat_map<Address, size_t> peers_on;
+  for (const auto& [figure, place] : figures) {
+    ++peers_on[place];
   }
   const auto largest = std::ranges::max_element(peers_on, {}, [](const auto& entry) { return entry.second; });
   if (peers_on.size() < kMachinesToOutvoteOne || largest->second < needed()) {
     return by_all;
   }
-  const auto is_there = [&](const auto& entry) { return machine_of(entry.second) == largest->first; };
+  const auto is_there = [&](const auto& entry) { return entry.second == largest->first; };
   figures.erase(std::ranges::remove_if(figures, is_there).begin(), figures.end());
   return std::min(by_all, reached());
 }
@@ -75,7 +78,7 @@ Figure CongestionMeter::reached_elsewhere(Figure Report::* figure) const {
   Figures<Figure> figures;
   for (const Heard& heard : heard_) {
     if (now <= heard.at + kQuietPeersCount) {
-      figures.emplace_back(now <= heard.at + kMemory ? heard.report.*figure : Figure{}, heard.from);
+      figures.emplace_back(now <= heard.at + kMemory ? heard.report.*figure : Figure{}, heard.place);
     }
   }
   // The usual case, in which nothing needs sorting.
@@ -83,27 +86,46 @@ Figure CongestionMeter::reached_elsewhere(Figure Report::* figure) const {
     return {};
   }
   std::ranges::sort(figures, std::greater());
-  const auto by = [&](size_t enough) { return reached_by(figures, enough, machines_); };
+  const auto by = [&](size_t enough) { return reached_by(figures, enough); };
   return std::max(by(kBusyByChance + (figures.size() / kReportsForEachBusy)),
                   std::min<Figure>(by(kBusyByChance), kFewOverMost * by(kPeersHeard)));
 }
 
 Address CongestionMeter::place_of(Address peer) const {
-  const auto known = machines_.find(peer);
-  return known == machines_.end() ? peer : Address{.host = known->second};
+  const std::optional<uint32_t> machine = machines_(peer);
+  return machine ? Address{.host = *machine} : peer;
 }
 
-double CongestionMeter::strain_at_worst() const {
-  const auto worst_but_at = [this](std::optional<Address> place) {
-    std::pair<double, Address> worst;
-    for (const Heard& heard : heard_) {
-      if (heard.report.strain > worst.first && clock_.now() <= heard.at + kMemory && place_of(heard.from) != place) {
-        worst = {heard.report.strain, place_of(heard.from)};
-      }
+CongestionMeter::Strains CongestionMeter::strains_by_place(Duration within) const {
+  Figures<double> figures;
+  for (const Time since = clock_.now() - within; const Heard& heard : heard_) {
+    if (heard.report.strain > 0 && heard.at >= since) {
+      figures.emplace_back(heard.report.strain, heard.place);
     }
-    return worst;
-  };
-  return worst_but_at(worst_but_at(std::nullopt).second).first;
+  }
+  std::ranges::sort(figures, std::greater());
+  Strains strains;
+  for (auto figure = figures.begin(); figure != figures.end(); ++figure) {
+    if (std::ranges::find(figures.begin(), figure, figure->second, &std::pair<double, Address>::second) == figure) {
+      strains.push_back(figure->first);
+    }
+  }
+  strains.resize(kPeersHeard);
+  return strains;
+}
+
+Duration CongestionMeter::queue_like_losses(double of_searches) const {
+  const double strain = std::max(std::min(lost_.lost_in_runs / kBearableLossInRuns, of_searches / kLatenessOfRuns),
+                                 std::min(lost_.lost / kBearableLoss, of_searches / kLatenessOfLoss));
+  return std::chrono::duration_cast<Duration>(Pressure::kBearableQueue * std::min(strain, kMostStrainOfLosses));
+}
+
+// What stays on one machine passes no line.
+void CongestionMeter::add_request(Address from, Duration age) {
+  if (const Address place = place_of(from); place != own_place_) {
+    line_.add_age(place, age);
+    surge_.count(clock_.now());
+  }
 }
 
 void CongestionMeter::add_round_trip(Address to, Duration round_trip, bool is_regular) {
@@ -111,7 +133,9 @@ void CongestionMeter::add_round_trip(Address to, Duration round_trip, bool is_re
   if (round_trip < 0us) {
     return;
   }
-  line_.add_round_trip(place_of(to), round_trip);
+  if (const Address place = place_of(to); place != own_place_) {
+    line_.add_round_trip(place, round_trip);
+  }
   if (is_regular) {
     line_.time_path(to, round_trip);
   }
@@ -122,9 +146,17 @@ void CongestionMeter::add_search(Duration took) {
   answered_at_ = clock_.now();
 }
 
-void CongestionMeter::add_report(Address from, const Report& report) {
+void CongestionMeter::add_report(Address from, Report report, Way way) {
+  // A queue on the sender's way out shows here long before it does there.
+  const Duration on_way_out = way.age - std::max(way.reach, line_.reach()) - in_line_;
+  report.strain = std::max(report.strain, 1.0 * on_way_out / Pressure::kBearableQueue);
   const Time now = clock_.now();
-  heard_[from.packed() % heard_.size()] = {from, now, report};
+  // The slowest replies come last, so a lot decides whether one displaces another peer's report.
+  const auto lot = [](Address peer) { return hash64(bytes_of(peer.packed())); };
+  if (Heard& heard = heard_[from.packed() % heard_.size()];
+      !way.is_reply || now > heard.at + kMemory || lot(from) >= lot(heard.from)) {
+    heard = {from, place_of(from), now, report};
+  }
   if (report.lateness) {
     lateness_.add(from, *report.lateness, now);
   }
@@ -137,25 +169,25 @@ void CongestionMeter::add_own_wait(Duration waited) {
   const Duration elapsed = clock_.now() - std::exchange(judged_at_, clock_.now());
   const double of_searches =
       lateness_.reached_by_most(std::max<size_t>(lateness_.size(), 2), judged_at_ - kLatenessHeeded);
-  in_line_ = line_.standing();
-  if (line_.loses_much()) {
-    in_line_ = std::max(
-        in_line_, std::chrono::duration_cast<Duration>(Pressure::kBearableQueue * of_searches / kLatenessOfOverflow));
-  }
+  own_place_ = place_of(self_);
+  lost_ = losses_.read();
+  in_line_ = std::max(line_.standing(), queue_like_losses(of_searches));
   elsewhere_ =
       std::max(reached_elsewhere(&Report::queue), std::min(elsewhere_, kMostRemembered) - (elapsed / kTimeForEachFade));
-  const double at_worst = strain_at_worst();
+  const Strains by_place = strains_by_place(kMemory);
+  are_several_swamped_ = by_place[kSeveralMachines - 1] > kStrainOfASwampedMachine;
+  const double at_very_worst = strains_by_place(kReportsOfAQueueApart).front();
+  const double at_worst = std::min(at_very_worst, by_place[1]);
   if (at_worst > 2) {
     line_.note_queues_elsewhere();
   }
-  if (in_line_ < Pressure::kBearableQueue) {
-    line_was_clear_at_ = judged_at_;
-  }
-  const Duration in_own_line = at_worst > 1 || judged_at_ > line_was_clear_at_ + kStragglersTrickle ? in_line_ : 0us;
+  // A peer that is refusing makes too few calls for a queue on its way out to be seen standing.
+  const Duration in_own_line = std::max(in_line_, pressure_.has_lasted() ? line_.suspected() / 2 : 0us);
   // A queue here alone bears twice as much, at any size.
   pressure_.note({.here = (1.0 * (in_own_line + thread_.standing()) / Pressure::kBearableQueue) - 1,
+                  .at_very_worst = at_very_worst,
                   .at_worst = at_worst,
-                  .at_many = reached_elsewhere(&Report::strain),
+                  .at_many = std::min(at_very_worst, reached_elsewhere(&Report::strain)),
                   .of_searches = of_searches,
                   .suspects_queue = suspects_queue()});
 }
@@ -174,7 +206,8 @@ Duration CongestionMeter::congestion() const {
 }
 
 bool CongestionMeter::suspects_queue() const {
-  return congestion() >= kCongested || line_.suspected() >= 2 * kCongested;
+  return congestion() >= kCongested || (are_several_swamped_ && clock_.now() <= judged_at_ + kMemory) ||
+         line_.suspected() >= 2 * kCongested;
 }
 
 bool CongestionMeter::is_congested() const { return suspects_queue() || pressure_.has_lasted(); }

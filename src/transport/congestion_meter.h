@@ -1,11 +1,14 @@
 #pragma once
 
 #include <array>
+#include <boost/container/static_vector.hpp>
 #include <optional>
 
 #include "transport/line_queue.h"
+#include "transport/loss_meter.h"
 #include "transport/messages.h"
 #include "transport/pressure.h"
+#include "transport/surge.h"
 #include "transport/thread_queue.h"
 
 namespace mosaic::transport {
@@ -24,15 +27,25 @@ class CongestionMeter {
     std::optional<double> lateness;
   };
 
-  explicit CongestionMeter(const Clock& clock) : clock_(clock), thread_(clock), line_(clock), pressure_(clock) {}
+  // How long a datagram took, and its sender's `LineQueue::own_reach`.
+  struct Way {
+    Duration age{};
+    Duration reach{};
+    bool is_reply = false;
+  };
+
+  CongestionMeter(const Clock& clock, Address self)
+      : clock_(clock), self_(self), thread_(clock), line_(clock), losses_(clock), pressure_(clock) {}
 
   // Something waited this long for this peer's thread.
   void add_own_wait(Duration waited);
   // Both leave out the waits for threads. Only a path that is used regularly tells of the distance.
-  void add_age(Address from, Duration age) { line_.add_age(place_of(from), age); }
+  void add_request(Address from, Duration age);
   void add_round_trip(Address to, Duration round_trip, bool is_regular);
+  // See LossMeter::add.
+  void add_arrival(Address from, int64_t missing) { losses_.add(place_of(from), missing); }
   void add_search(Duration took);
-  void add_report(Address from, const Report& report);
+  void add_report(Address from, Report report, Way way);
   void set_machines(Machines machines) { machines_ = std::move(machines); }
   LineQueue& line() { return line_; }
   Pressure& pressure() { return pressure_; }
@@ -43,40 +56,54 @@ class CongestionMeter {
   Report report() const;
   Duration congestion() const;
   bool is_congested() const;
+  // See LossMeter.
+  double share_lost() const { return lost_.lost; }
+  Duration queue_of_a_surge() const { return surge_.is_on() ? line_.standing() : 0us; }
 
  private:
   static constexpr size_t kPeersHeard = 31;
 
+  using Strains = boost::container::static_vector<double, kPeersHeard>;
+
   struct Heard {
     Address from;
+    Address place;
     Time at = Time::min();
     Report report;
   };
 
-  // All the neighbours on one machine have one place, and so one voice.
+  // All the peers on one machine have one place, and so one voice.
   Address place_of(Address peer) const;
-  // Leaving out the very worst place.
-  double strain_at_worst() const;
+  // The highest strain at each other place that has been heard within that time, the highest first.
+  Strains strains_by_place(Duration within) const;
+  // As long as the queue that would do the harm of the datagrams that are being lost.
+  Duration queue_like_losses(double of_searches) const;
   bool suspects_queue() const;
   // The figure that enough of the others have reached for it to be the network's.
   template <typename Figure>
   Figure reached_elsewhere(Figure Report::* figure) const;
 
   const Clock& clock_;
+  Address self_;
   ThreadQueue thread_;
   LineQueue line_;
+  LossMeter losses_;
+  Surge surge_;
   Pressure pressure_;
   // A peer has one place however much it sends, and shares it with others if there are many.
   std::array<Heard, kPeersHeard> heard_;
-  Machines machines_;
+  Machines machines_ = [](Address /*peer*/) { return std::nullopt; };
+  // Where this peer is, as of the last period's start.
+  Address own_place_ = self_;
   LatestFigures<double> lateness_;
   double own_lateness_ = 0;
   Time answered_at_ = Time::min();
   // As of the last period's start.
   Time judged_at_{};
   Duration in_line_{};
-  Time line_was_clear_at_{};
+  LossMeter::Shares lost_;
   Duration elsewhere_{};
+  bool are_several_swamped_ = false;
 };
 
 }  // namespace mosaic::transport

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/container/static_vector.hpp>
+#include <span>
 
 #include "runtime/clock.h"
 #include "runtime/network.h"
@@ -25,6 +26,14 @@ class LatestFigures {
     return std::ranges::count_if(samples_, [since](const Sample& sample) { return sample.taken >= since; });
   }
   Time last_taken() const { return samples_.empty() ? Time::min() : samples_.back().taken; }
+
+  Figure highest_of_last(size_t count) const {
+    Figure highest{};
+    for (const Sample& sample : std::span(samples_.data(), samples_.size()).last(std::min(count, samples_.size()))) {
+      highest = std::max(highest, sample.figure);
+    }
+    return highest;
+  }
 
   // What more than half of so many peers have reached since then. Those that have said nothing count as zero.
   Figure reached_by_most(size_t peers, Time since) const {

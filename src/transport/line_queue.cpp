@@ -12,10 +12,13 @@ namespace {
 constexpr Duration kLongestPause = 250ms;
 // What a stall has held up comes sooner.
 constexpr Duration kShortestFlow = 50ms;
+// So many young datagrams in a row show that a queue has drained.
+constexpr size_t kSignsOfItsEnd = 2;
 constexpr Duration kQueuesRemembered = 5s;
 constexpr Duration kBeatAndDelay = 1500ms;
-constexpr double kLossOfAFullQueue = 0.15;
-constexpr double kDeliveriesRemembered = 32;
+// Of calls that left together only the quickest few tell of this end, and the rest of slow peers.
+constexpr Duration kLeftTogether = 50ms;
+constexpr size_t kQuickestOfAVolley = 16;
 constexpr size_t kMaxPaths = 16;
 constexpr Duration kPathLife = 30s;
 // A path that has become longer is followed by this much a second.
@@ -32,7 +35,8 @@ Duration LineQueue::Delays::standing(Time now) const {
   const Time last = latest_.last_taken();
   const bool flows = now <= last + kLongestPause && last >= flowing_since_ + kShortestFlow;
   // One peer alone says nothing of this end.
-  return flows ? latest_.reached_by_most(std::max<size_t>(latest_.size(), 2), flowing_since_) : 0us;
+  const Duration by_most = latest_.reached_by_most(std::max<size_t>(latest_.size(), 2), flowing_since_);
+  return flows ? std::min(by_most, latest_.highest_of_last(kSignsOfItsEnd)) : 0us;
 }
 
 Duration LineQueue::Delays::lately(Time now) const {
@@ -40,11 +44,16 @@ Duration LineQueue::Delays::lately(Time now) const {
   return latest_.reached_by_most(std::max<size_t>(latest_.count_since(since), 2), since);
 }
 
-void LineQueue::add_delivery(bool was_lost) {
-  share_lost_ = std::lerp(share_lost_, was_lost ? 1.0 : 0.0, 1 / kDeliveriesRemembered);
+void LineQueue::add_round_trip(Address to, Duration round_trip) {
+  const Time left_at = clock_.now() - round_trip;
+  if (left_at > volley_left_at_ + kLeftTogether) {
+    volley_left_at_ = left_at;
+    counted_of_volley_ = 0;
+  }
+  if (left_at > volley_left_at_ - kLeftTogether && counted_of_volley_++ < kQuickestOfAVolley) {
+    round_trips_.add(to, round_trip, clock_.now());
+  }
 }
-
-bool LineQueue::loses_much() const { return share_lost_ > kLossOfAFullQueue; }
 
 void LineQueue::note_queues_elsewhere() { queues_until_ = clock_.now() + kQueuesRemembered; }
 

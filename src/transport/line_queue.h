@@ -19,18 +19,16 @@ class LineQueue {
 
   explicit LineQueue(const Clock& clock) : clock_(clock) {}
 
+  // Only of a request. Replies come in order of their slowness.
   void add_age(Address from, Duration age) { ages_.add(from, age, clock_.now()); }
-  void add_round_trip(Address to, Duration round_trip) { round_trips_.add(to, round_trip, clock_.now()); }
+  void add_round_trip(Address to, Duration round_trip);
   // To a neighbour.
   void time_path(Address to, Duration round_trip);
   // Another peer's `own_reach`. All of this one's neighbours may happen to be near.
   void add_reach(Address from, Duration reach) { reaches_.add(from, reach, clock_.now()); }
-  // A call that is sent again if need be has got further: at once, or only by making up for a lost datagram.
-  void add_delivery(bool was_lost);
   void note_queues_elsewhere();
 
   Duration standing() const;
-  bool loses_much() const;
   // How much longer the last round trips took, even if few. It may be a queue, a stall or a longer path.
   Duration suspected() const;
   // Without a queue, hardly any round trip takes longer: among this peer's neighbours, and in the whole network.
@@ -68,7 +66,9 @@ class LineQueue {
   LatestFigures<Duration> reaches_;
   const Time started_at_ = clock_.now();
   Time queues_until_{};
-  double share_lost_ = 0;
+  // When the latest calls left whose round trips have counted, and how many have.
+  Time volley_left_at_{};
+  size_t counted_of_volley_ = 0;
 };
 
 }  // namespace mosaic::transport

@@ -13,8 +13,8 @@
 
 namespace mosaic::transport {
 
-// Which machine each of some peers is on.
-using Machines = boost::container::flat_map<Address, uint32_t>;
+// Which machine the peer at that address is on, if that is known.
+using Machines = std::function<std::optional<uint32_t>(Address)>;
 
 // Drawn at random each time a peer starts. Never zero.
 enum class Incarnation : uint64_t { unknown = 0 };

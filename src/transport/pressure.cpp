@@ -15,11 +15,13 @@ constexpr Duration kLeastBearableInThread = 6ms;
 constexpr Duration kStrainsHold = 500ms;
 
 // A flood keeps the queues full for a time in proportion to its size. So if the number that divides the load grows
-// this much a second, it ends near the right one.
-constexpr double kDivisorGrows = 4;
+// this much a second, it ends near the right one. A shorter queue than a flood's makes it grow less.
+constexpr double kDivisorGrows = 8;
+constexpr double kExcessOfAFlood = 3;
 // Steps a second: more under a long queue, and fewer without. The ebb quickens with each second in which
 // nobody queues, but only after these while the traffic is near what filled the network.
-constexpr double kRises = 0.7;
+constexpr double kRises = 0.5;
+constexpr double kEbbsWithoutStrain = 0.5;
 constexpr double kEbbs = 0.2;
 constexpr double kSecondsToDoubtTheLimit = 3;
 // Among fewer peers than this a level that is too low is seen and undone sooner, so the ebb is quicker.
@@ -39,6 +41,9 @@ constexpr Duration kTimeToAgree = 600ms;
 constexpr Duration kLevelHeeded = 1200ms;
 
 constexpr double kUsualShareOfWrites = 0.25;
+// Each doubling of the worst machine's strain beyond this costs publishes so many steps, up to the same.
+constexpr double kStrainThatWritesBear = 6;
+constexpr double kStepsForADeepQueue = 2;
 constexpr double kRequestsRemembered = 64;
 
 // Work that can wait does so from the first of these strains on, and nothing is hedged from the second.
@@ -74,17 +79,18 @@ double Pressure::strain_of(Duration in_line, Duration in_thread) const {
 Pressure::Lasting Pressure::after(Lasting before, Strains strains, Duration length) const {
   const double seconds = Seconds(length).count();
   const double strain = strains.of_network();
-  const double calm = strains.at_worst < 1 ? before.seconds_without_queues + seconds : 0;
+  const double calm = std::max(strains.at_worst, strain) < 1 ? before.seconds_without_queues + seconds : 0;
   double level = before.level;
   if (strain > 1) {
-    const double push = std::min(excess_of(strain), 1.0) * seconds;
-    level = std::log2(std::exp2(level) + (kDivisorGrows * push)) + (kRises * push);
+    const double excess = excess_of(strain);
+    level = std::log2(std::exp2(level) + (kDivisorGrows * std::min(excess / kExcessOfAFlood, 1.0) * seconds)) +
+            (kRises * std::min(excess, 1.0) * seconds);
   } else if (level > 0) {
     const double room = std::log2((full_rate_ + 1) / (rate_ + 1));
     const double haste = std::clamp(room > kSomeRoom ? calm : calm - kSecondsToDoubtTheLimit, 0.5, 5.0);
     const double quickening = std::clamp(kPeersAtTheUsualEbb / static_cast<double>(peers_), 1.0, kMostQuickening);
-    level -=
-        ((kEbbs * haste * quickening) + (kRoomTakenInASecond * std::clamp(room - kMuchRoom, 0.0, kMostRoom))) * seconds;
+    const double ebb = std::max(kEbbs * haste, kEbbsWithoutStrain * (1 - strain));
+    level -= ((ebb * quickening) + (kRoomTakenInASecond * std::clamp(room - kMuchRoom, 0.0, kMostRoom))) * seconds;
   }
   const bool yields = strains.suspects_queue || strain > kNotableStrain || level > kHasLasted;
   const double on_background = before.on_background + ((yields ? kBackgroundRises : -kBackgroundFalls) * seconds);
@@ -137,7 +143,11 @@ double Pressure::on_searches() const {
   return whole() * std::min((1 - share_of_writes_) / (1 - kUsualShareOfWrites), 1.0);
 }
 
-double Pressure::on_publishes() const { return whole() * std::clamp(share_of_writes_ / kUsualShareOfWrites, 0.5, 2.0); }
+double Pressure::on_publishes() const {
+  const double doublings = std::log2(std::clamp(strains().at_very_worst / kStrainThatWritesBear, 1.0, 2.0));
+  return (whole() * std::clamp(share_of_writes_ / kUsualShareOfWrites, 0.5, 2.0)) +
+         std::min(level(), kStepsForADeepQueue * doublings);
+}
 
 bool Pressure::has_lasted() const { return level() >= kHasLasted; }
 

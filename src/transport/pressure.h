@@ -17,7 +17,8 @@ class Pressure {
   struct Strains {
     // Of this peer's queue. It shuts this door while it stands, but may be another program's doing and raises no level.
     double here = 0;
-    // Of the queues at the second worst of the other machines, and at about a third of them.
+    // Of the queues at the worst of the other machines, the second worst, and about a third of them.
+    double at_very_worst = 0;
     double at_worst = 0;
     double at_many = 0;
     // Of the time that most searches take.
@@ -47,7 +48,7 @@ class Pressure {
 
   double level() const { return lasting().level; }
   // In steps. Each kind bears its part while it makes its usual share of the traffic, and less beside the other's
-  // flood.
+  // flood. Publishes cannot go round a machine with a deep queue, so in an overload they bear more for that.
   double on_searches() const;
   double on_publishes() const;
   // Until then it may be chance, and is worth waiting out.

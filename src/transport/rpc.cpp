@@ -10,7 +10,7 @@ namespace mosaic::transport {
 struct Rpc::Parts {
   Parts(Runtime& runtime, const NetworkSecret& secret, Address self, Keyring* keyring)
       : runtime(runtime),
-        meter(runtime.clock),
+        meter(runtime.clock, self),
         retries(runtime.clock, meter.pressure()),
         channel(runtime, secret, keyring, self, meter,
                 [this, &network = runtime.network](Contact from, const Frame& frame, std::string_view payload) {
@@ -108,11 +108,18 @@ std::optional<Duration> Rpc::round_trip(Address to) const {
 
 bool Rpc::is_silent(Address peer) const { return parts_->channel.routes().is_silent(peer); }
 
+int Rpc::recent_losses_from(Incarnation peer) const {
+  constexpr double kMostOfOthers = 0.03;
+  return parts_->meter.share_lost() < kMostOfOthers ? parts_->channel.sessions().recent_gaps_from(peer) : 0;
+}
+
 Duration Rpc::queue_delay() const { return parts_->callee.queue_delay(); }
 
 Duration Rpc::congestion() const { return parts_->meter.congestion(); }
 
 bool Rpc::is_congested() const { return parts_->meter.is_congested(); }
+
+Duration Rpc::queue_of_a_surge() const { return parts_->meter.queue_of_a_surge(); }
 
 const Pressure& Rpc::pressure() const { return parts_->meter.pressure(); }
 

@@ -81,6 +81,8 @@ class Rpc {
   std::optional<Duration> round_trip(Address to) const;
   // Whether the peer has sent nothing at all through several resends.
   bool is_silent(Address peer) const;
+  // How often datagrams were lost among its last 32 to this peer. Zero while those of others are being lost too.
+  int recent_losses_from(Incarnation peer) const;
   // How long a search waits at this peer just now, in its socket and its queues. It falls to zero when idle.
   Duration queue_delay() const;
   // The queue that has stood for a while here and on this peer's line, or at many other peers. Near zero in a healthy
@@ -88,6 +90,8 @@ class Rpc {
   Duration congestion() const;
   // Whether work that can wait should.
   bool is_congested() const;
+  // The queue on this peer's line, if requests have suddenly come much faster than usual. Otherwise zero.
+  Duration queue_of_a_surge() const;
   const Pressure& pressure() const;
   // Tells how long something other than a datagram, such as a client's request, waited for this peer's thread.
   void note_wait(Duration waited);
@@ -95,7 +99,7 @@ class Rpc {
   void note_search(Duration took);
   // Tells what another peer has measured by calling this one, which then need not call it to know the congestion.
   void note_call_from(Address caller, Duration round_trip);
-  // Tells where the neighbours are, so that the queues of one large machine do not pass for congestion.
+  // Tells where peers are, so that the queues of one large machine do not pass for congestion.
   void set_machines(Machines machines);
   // Tells how large the network is, which decides what queues it bears.
   void set_peer_count(size_t peers);

@@ -1,6 +1,7 @@
 #include "transport/sessions.h"
 
 #include <algorithm>
+#include <bit>
 #include <vector>
 
 namespace mosaic::transport {
@@ -29,6 +30,8 @@ Sessions::Verdict Sessions::accept_from(Incarnation peer, uint64_t sequence) {
     return Verdict::past_era;  // Making room for this session raised the floor.
   }
   if (sequence > session.highest_seen) {
+    const uint64_t expected = std::max(session.highest_seen + 1, start_of_era(sequence));
+    missing_ += session.seen.any() ? static_cast<int64_t>(std::min(sequence - expected, session.seen.size())) : 0;
     session.seen <<= sequence - session.highest_seen;
     session.highest_seen = sequence;
     session.next_to_send = std::max(session.next_to_send, start_of_era(sequence));
@@ -38,11 +41,17 @@ Sessions::Verdict Sessions::accept_from(Incarnation peer, uint64_t sequence) {
     return Verdict::repeated;
   }
   session.seen[age] = true;
+  missing_ -= age > 0 ? 1 : 0;
   return Verdict::fresh;
 }
 
 uint64_t Sessions::acceptable_from(Incarnation peer) const {
   return start_of_era(sessions_.get(peer, {.next_to_send = floor_, .highest_seen = floor_}).highest_seen);
+}
+
+int Sessions::recent_gaps_from(Incarnation peer) const {
+  const uint64_t seen = (sessions_.get(peer, {}).seen & std::bitset<128>(UINT32_MAX)).to_ullong();
+  return std::max(std::popcount(seen & ~(seen >> 1)) - 1, 0);
 }
 
 void Sessions::catch_up(Incarnation peer, uint64_t sequence) {

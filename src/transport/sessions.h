@@ -30,6 +30,10 @@ class Sessions {
   // Makes later numbers to `peer` use at least the era of `sequence`.
   void catch_up(Incarnation peer, uint64_t sequence);
 
+  // How many numbers have been skipped by those accepted, and have not come since. It misses the ends of eras.
+  int64_t missing() const { return missing_; }
+  // At how many places some are missing among the last 32 numbers from `peer`, within this era.
+  int recent_gaps_from(Incarnation peer) const;
   size_t size() const { return sessions_.size(); }
 
  private:
@@ -49,6 +53,7 @@ class Sessions {
   PeerMap<Incarnation, Session> sessions_;
   // Above every number that a forgotten session sent or saw.
   uint64_t floor_ = 0;
+  int64_t missing_ = 0;
 };
 
 }  // namespace mosaic::transport

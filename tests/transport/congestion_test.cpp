@@ -10,6 +10,10 @@ namespace {
 constexpr Method kHeartbeat{.id = 2, .priority = Priority::control};
 constexpr Method kLookup{.id = 3, .priority = Priority::search};
 
+Machines known_from(const std::map<Address, uint32_t>& machines) {
+  return [machines](Address peer) { return machines.contains(peer) ? std::optional(machines.at(peer)) : std::nullopt; };
+}
+
 // Peers that send heartbeats to their next three, and lookups to all.
 class Congestion : public ::testing::Test {
  protected:
@@ -117,12 +121,12 @@ TEST_F(Congestion, OneSlowPeerDoesNotMoveItAndTwoOfThreeDo) {
 TEST_F(Congestion, OneLargeMachineDoesNotMoveItAndAllMachinesDo) {
   constexpr uint32_t kOnLargeMachine = 8;
   start(kOnLargeMachine + 3);
-  Machines machines;
+  std::map<Address, uint32_t> machines;
   for (uint32_t peer = 1; peer < peers.size(); ++peer) {
     machines[peers[peer].self().address] = peer <= kOnLargeMachine ? 0 : peer;
   }
   for (Rpc& peer : peers) {
-    peer.set_machines(machines);
+    peer.set_machines(known_from(machines));
   }
   EXPECT_EQ(run(3s, [this](size_t peer) { peers[peer].note_wait(peer >= 1 && peer <= kOnLargeMachine ? 900ms : 0ms); }),
             0);
@@ -138,6 +142,41 @@ TEST_F(Congestion, LateSearchesShedOnlyWhileSeveralPeersQueue) {
   EXPECT_EQ(run(4s, search_late), 0);
   overfill_line_of(2, simulated::Line::Way::down);
   EXPECT_GT(run(4s, search_late), 2);
+}
+
+TEST_F(Congestion, TheLateRepliesOfSlowPeersAreNoQueueHere) {
+  start(60);
+  // A fifth of them, each later than the one before.
+  for (size_t slow = 1; slow <= 12; ++slow) {
+    world.host(slow).line().set_quality({.delay = 100ms + (slow * 25ms)});
+  }
+  std::vector<Rpc::Call> volleys;
+  for (int search = 0; search < 3; ++search) {
+    for (const Rpc& asked : peers) {
+      volleys.push_back(peers.front().start(asked.self(), kLookup, "", {.timeout = 2s, .resend = false},
+                                            [](const std::optional<Reply>&) {}));
+    }
+    for (int step = 0; step < 40; ++step, world.run_for(25ms)) {
+      ASSERT_EQ(peers.front().congestion(), 0ms);
+      ASSERT_EQ(peers.front().pressure().on_searches(), 0);
+    }
+  }
+}
+
+TEST_F(Congestion, OnlyASurgeOfRequestsShowsItsFirstQueue) {
+  start(12);
+  std::vector<Rpc::Call> flood;
+  const auto ask_the_first = [&](size_t peer) {
+    flood.push_back(peers[peer].start(peers.front().self(), kLookup, "", {}, [](const std::optional<Reply>&) {}));
+  };
+  run(200ms, ask_the_first);
+  EXPECT_EQ(peers.front().queue_of_a_surge(), 0ms);
+  run(5s);
+  world.host(0).line().set_quality({.delay = 30ms});
+  run(500ms);
+  EXPECT_EQ(peers.front().queue_of_a_surge(), 0ms);
+  run(100ms, ask_the_first);
+  EXPECT_GT(peers.front().queue_of_a_surge(), 20ms);
 }
 
 TEST_F(Congestion, APauseOfAnyLengthLeavesTheDoorOpen) {
@@ -164,10 +203,10 @@ TEST_F(Congestion, RepliesThatSeemOlderThanTheirCallsLeaveTheDoorOpen) {
 
 // A witness hears from the holders, but may itself have called only the peers of the slow machine.
 TEST(CongestionMeter, ReportsNoQueueOfOneMachineAsItsOwn) {
-  const auto report_after_calling = [](const Machines& machines) {
+  const auto report_after_calling = [](const std::map<Address, uint32_t>& machines) {
     simulated::World world(1);
-    CongestionMeter meter(world.clock());
-    meter.set_machines(machines);
+    CongestionMeter meter(world.clock(), {});
+    meter.set_machines(known_from(machines));
     for (int step = 0; step < 100; ++step, world.run_for(50ms)) {
       for (const auto& [peer, machine] : machines) {
         meter.add_round_trip(peer, step < 50 ? 20ms : 1500ms, true);
@@ -180,18 +219,46 @@ TEST(CongestionMeter, ReportsNoQueueOfOneMachineAsItsOwn) {
   EXPECT_GT(report_after_calling({{{.host = 1, .port = 1}, 7}, {{.host = 2, .port = 1}, 8}}), 500ms);
 }
 
-TEST(CongestionMeter, TakesTheLateRepliesOfSlowPeersForNoQueueOfItsOwn) {
-  for (const Duration length : {300ms, 800ms}) {
-    simulated::World world(1);
-    CongestionMeter meter(world.add_host().clock());
-    meter.add_round_trip({.host = 1}, 1ms, true);
-    for (uint32_t step = 0; step * 20ms < length; ++step) {
-      meter.add_age({.host = 2 + step}, 400ms);
-      meter.add_own_wait(0us);
-      world.run_for(20ms);
+class Losses : public ::testing::Test {
+ protected:
+  // For a second, each of ten senders gets 100 datagrams through.
+  LossMeter::Shares after(const std::function<int64_t(uint32_t sender, int datagram)>& missing_before) {
+    LossMeter::Shares shares;
+    for (int datagram = 0; datagram < 100; ++datagram, world.run_for(10ms)) {
+      for (uint32_t sender = 0; sender < 10; ++sender) {
+        meter.add({.host = sender}, missing_before(sender, datagram));
+      }
+      shares = datagram % 5 == 0 ? meter.read() : shares;
     }
-    EXPECT_EQ(meter.pressure().on_searches() > 0, length > 500ms);
+    return shares;
   }
+
+  simulated::World world{1};
+  LossMeter meter{world.clock()};
+};
+
+TEST_F(Losses, InRunsAreToldFromSingleOnes) {
+  const LossMeter::Shares single = after([](uint32_t, int datagram) { return datagram % 4 == 0 ? 1 : 0; });
+  EXPECT_NEAR(single.lost, 0.2, 0.07);
+  EXPECT_EQ(single.lost_in_runs, 0);
+  const LossMeter::Shares runs =
+      after([](uint32_t sender, int datagram) { return (datagram + sender) % 16 == 0 ? 4 : 0; });
+  EXPECT_NEAR(runs.lost_in_runs, 0.2, 0.07);
+}
+
+TEST_F(Losses, OfOneSenderDoNotCount) {
+  EXPECT_EQ(after([](uint32_t sender, int) { return sender == 3 ? 5 : 0; }).lost, 0);
+}
+
+TEST_F(Losses, LeaveOutWhatWasOnlyOvertaken) {
+  constexpr std::array kOvertaking = {3, -1, -1, -1, 0};
+  EXPECT_EQ(after([&](uint32_t, int datagram) { return kOvertaking.at(datagram % kOvertaking.size()); }).lost, 0);
+}
+
+TEST_F(Losses, LeaveOutWhatAPartitionTook) {
+  after([](uint32_t, int) { return 0; });
+  world.run_for(2s);
+  EXPECT_EQ(after([](uint32_t, int datagram) { return datagram == 0 ? 100 : 0; }).lost, 0);
 }
 
 TEST(SharedClock, ALeapMakesNoDatagramLookOld) {

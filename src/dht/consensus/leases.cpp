@@ -48,12 +48,10 @@ void Leases::beat() {
   Round round;
   Round extras;
   caller_.reset();
-  transport::Machines machines;
   std::set<PeerId> holders;
   for (auto& [first, replica] : replicas_.all()) {
     add_routine_claims(round, extras, replica);
     for (const Member& member : replica.config().members) {
-      machines.emplace(member.peer.address, member.peer.machine);
       if (replica.holds() && member.holds()) {
         holders.insert(member.peer.id);
       }
@@ -63,7 +61,6 @@ void Leases::beat() {
   context_.account.tick(context_.scale() * kHolders / static_cast<double>(std::max(holders.size(), kHolders)),
                         neighbours_.has_queues());
   context_.rpc.set_peer_count(context_.directory.peer_count());
-  context_.rpc.set_machines(std::move(machines));
   send(std::move(round), std::move(extras), Need::evidence);
   if (!caller_ && next_retry_ < now) {
     next_retry_ = now + neighbours_.stretch(kAskWitnessesAfter);

@@ -55,6 +55,10 @@ Directory::Directory(Runtime& runtime, transport::Rpc& rpc, Gossip& gossip, cons
   rpc.serve(kFindRouteMethod, [this](const transport::Request& request) {
     request.reply(describe_route(ByteReader(request.body).read<Key>()));
   });
+  rpc.set_machines([this](Address address) {
+    const std::optional<PeerInfo> peer = peers_.at_address(address);
+    return peer ? std::optional(peer->machine) : std::nullopt;
+  });
   gossip.start(addresses_);
 }
 

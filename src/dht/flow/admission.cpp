@@ -20,6 +20,11 @@ constexpr Duration kQueueBesideTheFew = 25ms;
 // bulk publisher is then slowed down and not sent errors.
 constexpr Duration kLongestSearchWait = 200ms;
 constexpr Duration kSearchRetry = 10ms;
+// A flood's first moment would fill the queues for seconds, so requests wait at its first sign. A search then looks
+// again this seldom, or it would slip through a lull, and in the end is refused if the queue has grown to the last.
+constexpr Duration kFirstSignOfAFlood = 10ms;
+constexpr Duration kLookAtAFlood = 50ms;
+constexpr Duration kQueueOfAFlood = 80ms;
 // More are no stall's doing, and their retries would take the thread from the searches that got in.
 constexpr size_t kMostSearchesWaiting = 128;
 constexpr Duration kLongestWriteWait = 3s;
@@ -67,6 +72,10 @@ double Admission::lag_beyond(Duration bearable) const {
   return kStepsAtTwiceTheLag * (own_lag_() - bearable) / bearable;
 }
 
+Duration Admission::queue_of_a_new_flood() const {
+  return rpc_.pressure().has_lasted() ? 0us : rpc_.queue_of_a_surge();
+}
+
 bool Admission::is_one_of_few(size_t running) const {
   return (running + 1) * rpc_.pressure().peer_count() <= kFewInTheNetwork && rpc_.congestion() < kQueueBesideTheFew;
 }
@@ -94,10 +103,14 @@ Task<Ticket> Admission::admit_search(Time deadline, double client_share) {
     co_return Ticket::refused(kLineIsSlow);
   }
   const Time give_up = std::min(deadline, clock_.now() + kLongestSearchWait);
-  const bool has_lost = lot < pressure.on_searches();
   const bool may_wait = part_of(waiting_searches_, client_share) < kMostSearchesWaiting;
   const Ticket waiting = Ticket::counted_in(waiting_searches_);
-  while ((has_lost && pressure.on_searches() > 0 && !is_one_of_few(searches_)) || !has_room_for_search(client_share)) {
+  while (queue_of_a_new_flood() > kFirstSignOfAFlood && may_wait && clock_.now() < give_up) {
+    co_await Sleep(clock_, std::min(kLookAtAFlood, give_up - clock_.now()));
+  }
+  const bool has_lost = lot < pressure.on_searches();
+  while (queue_of_a_new_flood() > kQueueOfAFlood ||
+         (has_lost && pressure.on_searches() > 0 && !is_one_of_few(searches_)) || !has_room_for_search(client_share)) {
     // Those that waited would all get in at once in a lull.
     if (clock_.now() >= give_up || pressure.has_lasted() || !may_wait) {
       ++counters_.searches_refused;
@@ -155,7 +168,8 @@ Task<Ticket> Admission::wait_for_room(Time deadline, double client_share) {
     const bool has_lost = lot < pressure.on_publishes() && !is_one_of_few(writes_);
     const size_t others = part_of(writes_, client_share);
     const bool waits_to_see =
-        clock_.now() < sees_until && !pressure.has_lasted() && rpc_.congestion() > kQueueForOneWrite;
+        clock_.now() < sees_until && (queue_of_a_new_flood() > kFirstSignOfAFlood ||
+                                      (!pressure.has_lasted() && rpc_.congestion() > kQueueForOneWrite));
     if (!has_lost && !waits_to_see && window_.has_room(others, clock_.now() - calm_since) &&
         is_quiet_enough_beside(others)) {
       break;

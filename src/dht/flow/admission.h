@@ -69,6 +69,8 @@ class Admission {
   double lag_beyond(Duration bearable) const;
   bool is_quiet_enough_beside(size_t writes) const;
   Time last_moment_to_write(Time deadline) const;
+  // Zero once the level has taken over.
+  Duration queue_of_a_new_flood() const;
   bool is_one_of_few(size_t running) const;
   bool has_room_for_search(double client_share) const;
   Task<Ticket> wait_for_room(Time deadline, double client_share);

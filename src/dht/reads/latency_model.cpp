@@ -4,6 +4,8 @@
 #include <bit>
 #include <cmath>
 
+#include "dht/config.h"
+
 namespace mosaic::dht {
 namespace {
 
@@ -19,6 +21,7 @@ constexpr Duration kFirstAvoidance = 20ms;
 constexpr int kMaxStrikes = 5;
 // A peer that is being avoided is still better than one across an ocean, unless it is late again and again.
 constexpr Duration kPenaltyForEachStrike = 50ms;
+constexpr int kHeededLosses = 2;
 constexpr Duration kLeastSlack = 1ms;
 constexpr Duration kMostSlack = kPenaltyForEachStrike * 2 / 3;
 
@@ -70,7 +73,10 @@ Duration LatencyModel::expected(const PeerInfo& peer) {
     delay += now < known.reported_at + kQueueReportLife ? known.queue_delay : 0us;
     delay += now < known.avoid_until ? kPenaltyForEachStrike * known.strikes : 0us;
   }
-  return delay;
+  // Among teams the grades tell of losses, and an asker hears too little from any one holder.
+  const bool is_lossy =
+      rpc_.pressure().peer_count() < kLeastPeersForTeams && rpc_.recent_losses_from(peer.incarnation) >= kHeededLosses;
+  return delay + (is_lossy ? kPenaltyForEachStrike : 0us);
 }
 
 // Where all queue, the reports are as old as the queues are long. Readers that heeded them would move as a herd.

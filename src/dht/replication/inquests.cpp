@@ -26,6 +26,7 @@ constexpr Duration kUntimedRoundTrip = 100ms;
 constexpr Duration kTurn = 200ms;
 constexpr Duration kPause = 500ms;
 constexpr Duration kPauseWhileAllAreLate = 2s;
+constexpr int kLossesOfABadLine = 4;
 
 void fill_datagram(auto& message) {
   // For the padding's tag and length.
@@ -119,8 +120,11 @@ Task<> Inquests::hold(Config config, PeerInfo suspect, bool is_silent) {
 
 transport::Rpc::Call Inquests::probe(const PeerInfo& peer, wire::Probe question, OnEcho on_echo) {
   fill_datagram(question);
-  auto on_reply = [run = peer.incarnation, on_echo = std::move(on_echo)](const std::optional<transport::Reply>& reply) {
-    if (wire::Echo echo; reply && reply->from == run && echo.ParseFromString(reply->body)) {
+  // One probe often gets through a line that loses a third.
+  const bool counts = question.has_suspect() || context_.rpc.recent_losses_from(peer.incarnation) < kLossesOfABadLine;
+  auto on_reply = [run = peer.incarnation, counts,
+                   on_echo = std::move(on_echo)](const std::optional<transport::Reply>& reply) {
+    if (wire::Echo echo; counts && reply && reply->from == run && echo.ParseFromString(reply->body)) {
       on_echo(echo.reached(), reply->round_trip);
     }
   };

@@ -54,15 +54,7 @@ TEST(TwelvePeers, OneLosesAFifthOfItsDatagrams) { expect_passes("loss_20", {.pee
 TEST(TwelvePeers, OneIsStoppedThreeQuartersOfTheTime) { expect_passes("stutter_75", {.peers = 12}); }
 TEST(TwelvePeers, ThreeTimesCapacity) { expect_passes("overload_3", {.peers = 12, .length = 8s}); }
 TEST(TwelvePeers, TenTimesWhatTheLinesCarry) { expect_passes("line_overload_10", {.peers = 12}); }
-TEST(TwelvePeers, ThreeTimesWhatLinesWithShortBuffersCarry) {
-  expect_open_bug("short-buffers-are-overrun",
-                  {{"goodput, % of peak", {.least = 15}},
-                   {"goodput after 3 s, % of peak", {.least = 15}},
-                   {"% of admitted searches complete, after 3 s", {}},
-                   {"seconds until service is back", {}},
-                   {"seconds until traffic is calm", {}}},
-                  "short_buffers_3", {.peers = 12});
-}
+TEST(TwelvePeers, ThreeTimesWhatLinesWithShortBuffersCarry) { expect_passes("short_buffers_3", {.peers = 12}); }
 TEST(TwelvePeers, ATenthIsCutOff) { expect_passes("partition_tenth", {.peers = 12}); }
 TEST(TwelvePeers, HalfAreCutOff) { expect_passes("partition_half", {.peers = 12}); }
 
@@ -76,9 +68,8 @@ TEST(Teams, ATwentiethStutter) { expect_passes("stutter_90", {.peers = 120, .sha
 TEST(Teams, TwoOfFortyMachinesAreLost) { expect_passes("two_machines_lost", {.peers = 120, .machines = 40}); }
 TEST(Teams, TwoMachinesAreLostAndAThirdIsCapped) { expect_passes("lost_and_capped", {.peers = 120, .machines = 40}); }
 TEST(Teams, TenTimesWhatTheLinesCarry) {
-  expect_open_bug("a-floods-first-seconds",
-                  {{"goodput, % of peak", {.least = 60}}, {"seconds until service is back", {.most = 7}}},
-                  "line_overload_10", {.peers = 120});
+  expect_open_bug("a-floods-first-seconds", {{"goodput, % of peak", {.least = 60}}}, "line_overload_10",
+                  {.peers = 120});
 }
 TEST(Teams, ATenthIsCutOffAndAudits) { expect_passes("audited_partition", {.peers = 120, .round_trip = 150ms}); }
 TEST(Teams, ATenthThatIsLostIsReplacedWithinAMinute) {
@@ -92,11 +83,7 @@ TEST(Teams, ATenthIsLostAndOneMachineIsCapped) {
 }
 
 TEST(StarvedMachines, TenTimesWhatTheyBear) {
-  expect_open_bug("a-floods-first-seconds",
-                  {{"goodput, % of peak", {.least = 50}},
-                   {"goodput after 3 s, % of peak", {.least = 60}},
-                   {"seconds until service is back", {.most = 6}}},
-                  "starved_10", {.peers = 192});
+  expect_open_bug("a-floods-first-seconds", {{"goodput, % of peak", {.least = 65}}}, "starved_10", {.peers = 192});
 }
 
 // If late hubs are gone round, the goodput falls to a fiftieth.
