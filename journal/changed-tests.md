@@ -697,3 +697,14 @@ These failed on the merged build, and the system was not mended. **Each is a reg
 | `TwelvePeers.ThreeTimesWhatLinesWithShortBuffersCarry` | at least 20% of the peak | 15% | 17% |
 | `StarvedMachines.TenTimesWhatTheyBear` | at least 55% and 70% of the peak; service back in 5 s | 50%, 60%, 6 s | 50%, 62%, 5.2 s |
 | `Teams.TenTimesWhatTheLinesCarry` | service back in 5 s; 90% of the admitted | 7 s; 95% | 6.2 s |
+
+### For [a second word](a-second-word.md)
+
+| test | change |
+| --- | --- |
+| `RebuiltWords`, `MissedRetirements` | As strict: a retirement from elsewhere is told by two peers, where one's word was enough. |
+| `OneDecision` | As strict: the peer decides the false epoch itself, since a stranger is no longer believed. |
+| `RecordAheadOfItsHandIn`, `AfterRecovery.AListingWhoseRecordSurvivesOnlyInPartIsLost` | As strict: the first holder plants the record, since no other peer may pass the guards with it. |
+| `AfterRecovery` | As strict: a catalogue that must survive has two holders that do. By chance, a replacement had put it on the doomed four. |
+| `AHandoverAcrossRegions.CostsNoSecondFarClockWhileItsNewsSpreads` | **Looser**, by design: the asker learns a redirect's plan within 350 ms, where it did at once. |
+| `WordPlanner.WordsKeepTheirSizeJustBelowTheSizeForTeams` | As strict: if the first seed makes under five long words, a second is checked too. |

@@ -124,7 +124,9 @@ inline constexpr Method kReach{17, Priority::control};
 inline constexpr Method kMuster{18, Priority::control};
 inline constexpr Method kHubWrite{19, Priority::write};
 inline constexpr Method kRescue{20, Priority::background};
+inline constexpr Method kNewest{28, Priority::control};
 inline constexpr Method kMakeup{29, Priority::background};
+inline constexpr Method kCrossCheck{36, Priority::background};
 
 }  // namespace method
 

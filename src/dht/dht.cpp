@@ -5,6 +5,7 @@
 
 #include "dht/consensus/acceptor.h"
 #include "dht/consensus/leases.h"
+#include "dht/directory/doubts.h"
 #include "dht/gossip/gossip.h"
 #include "dht/liveness/own_absences.h"
 #include "dht/placement/balancer.h"
@@ -19,6 +20,7 @@
 #include "dht/recovery/rescue.h"
 #include "dht/regions/area_finder.h"
 #include "dht/regions/first_areas.h"
+#include "dht/replication/cross_checks.h"
 #include "dht/replication/filler.h"
 #include "dht/replication/hubs.h"
 #include "dht/replication/inquests.h"
@@ -95,6 +97,7 @@ struct Dht::Parts {
         gossip(runtime, rpc, options.client_only),
         directory(runtime, rpc, gossip, identify(runtime, rpc, store, options), options.contacts, options.client_only,
                   options.release.highest),
+        doubts(runtime, rpc, gossip, directory),
         gate(runtime, directory, level, options.client_only ? nullptr : std::move(leave)),
         context{runtime, rpc, store, directory, options, directory.self()},
         replicas(context,
@@ -272,6 +275,7 @@ struct Dht::Parts {
   OpenLevel level;
   Gossip gossip;
   Directory directory;
+  Doubts doubts;
   Gate gate;
   Context context;
   Replicas replicas;
@@ -300,6 +304,7 @@ struct Dht::Parts {
   Replicator replicator;
   Writer writer;
   Hubs hubs;
+  CrossChecks cross_checks{context, replicas};
   bool was_ready = false;
   std::function<bool()> owes_data = [] { return false; };
   std::function<std::optional<std::string>()> obstacle_to_leaving = [] { return std::nullopt; };
@@ -335,6 +340,10 @@ Admission& Dht::admission() { return parts_->admission; }
 void Dht::add_write_guard(WriteGuard guard) { parts_->replicator.add_write_guard(std::move(guard)); }
 
 void Dht::set_guest_guard(GuestGuard guard) { parts_->replicator.set_guest_guard(std::move(guard)); }
+
+void Dht::let_past_guards(std::function<bool(const Batch&)> is_self_evident) {
+  parts_->replicator.let_past_guards(std::move(is_self_evident));
+}
 
 void Dht::set_write_reporter(WriteReporter reporter) { parts_->replicator.set_write_reporter(std::move(reporter)); }
 

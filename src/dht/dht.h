@@ -235,6 +235,8 @@ class Dht {
   void add_foreground_write_guard(WriteGuard guard);
   // Runs for a guest's entries under the keys that no other guard has refused.
   void set_guest_guard(GuestGuard guard);
+  // From now on, another peer's write `past_guards` stays unsaved unless it passes this test.
+  void let_past_guards(std::function<bool(const Batch&)> is_self_evident);
   // A write that is bound to an epoch gets the same receipts however often it arrives.
   void set_write_reporter(WriteReporter reporter);
   // The epoch in which this peer is the key's first holder, if it is.

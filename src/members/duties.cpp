@@ -85,6 +85,9 @@ Task<> Duties::judge_brought_expulsions() {
 void Duties::note_change() {
   sources_.follow_the_dht();
   eraser_.look_again();
+  for (const dht::RouteName route : ledger().revoked_routes()) {
+    peer_.dht.directory().revoke(route);
+  }
   warden_.stand_by();
   review_standings();
   if (!warden_.may_act()) {

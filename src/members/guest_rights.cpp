@@ -2,8 +2,10 @@
 
 #include "dht/context.h"
 #include "dht/entry_wire.h"
+#include "dht/replication/checksums.h"
 #include "dht/routing.pb.h"
 #include "dht/routing_methods.h"
+#include "index/postings/ending.h"
 #include "index/services.h"
 #include "members/cut_claim.h"
 #include "members/invite_book.h"
@@ -32,6 +34,7 @@ constexpr uint8_t kReport = 79;
 
 // Any that is not named here is for holders.
 constexpr std::array kOpenToAll{dht::kFetchMethod.id,
+                                dht::kSecondMethod.id,
                                 dht::kFindRouteMethod.id,
                                 dht::kReadMethod.id,
                                 dht::kHearMethod.id,
@@ -49,8 +52,8 @@ constexpr std::array kOpenToPublishers{method::kInquiry.id, kAnnounceHandIn, kFi
                                        search::Deputy::kSavePostings.id};
 
 // Fences, marks of repairs, words' rival plans, and this layer's own.
-constexpr std::array kKindsOfHolders{search::layout::kFenceKind, search::layout::kRepairKind, 'y', kCutClaimKind,
-                                     kInviteUseKind};
+constexpr std::array kKindsOfHolders{search::layout::kFenceKind, search::layout::kRepairKind, index::kRivalKind,
+                                     kCutClaimKind, kInviteUseKind};
 
 enum class Way : uint8_t { direct, through_a_hub, past_guards };
 
@@ -109,8 +112,11 @@ bool may_publisher_ask(uint8_t id, std::string& body) {
            relay.SerializeToString(&body);
   }
   if (dht::wire::HubWrite write; id == method::kHubWrite.id) {
-    return write.ParseFromString(body) && screen_entries(*write.mutable_entries(), Way::through_a_hub) &&
-           write.SerializeToString(&body);
+    if (!write.ParseFromString(body) || !screen_entries(*write.mutable_entries(), Way::through_a_hub)) {
+      return false;
+    }
+    write.set_checksums(dht::checksums_of(dht::batch_from_wire(write.entries()).value()));
+    return write.SerializeToString(&body);
   }
   return std::ranges::count(kOpenToPublishers, id) > 0 || screen_write(id, body);
 }

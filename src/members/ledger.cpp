@@ -93,6 +93,9 @@ void Ledger::apply(const Order& order) {
   } else if (text.has_expulsion()) {
     expulsions_[order.id()] = text;
   }
+  for (const std::string& route : text.revocation().routes()) {
+    revoked_routes_.push_back(dht::RouteName::parse(route).value());
+  }
   apply_block(blocks_.images, text.block().images(), text, bytes_);
   apply_block(blocks_.publishers, text.block().publishers(), text, bytes_);
 }
@@ -104,6 +107,7 @@ void Ledger::apply_all_again() {
   sponsors_.clear();
   expulsions_.clear();
   blocks_ = {};
+  revoked_routes_.clear();
   for (const Entry& entry : entries_) {
     apply(*Order::parse(entry.bytes));
   }

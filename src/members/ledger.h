@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "dht/directory/route_name.h"
 #include "members/order.h"
 #include "search/blocks.h"
 
@@ -62,6 +63,8 @@ class Ledger {
   // Whether each of its subjects is blocked, or for a lifting, none.
   bool fulfils(const wire::Order::Block& block) const;
 
+  const std::vector<dht::RouteName>& revoked_routes() const { return revoked_routes_; }
+
   bool is_closed() const { return !expulsions_.empty(); }
   const std::map<OrderId, wire::Order>& expulsions() const { return expulsions_; }
   // One that names the member or its invite, or null.
@@ -98,6 +101,7 @@ class Ledger {
   std::map<MemberId, Card> sponsors_;
   std::map<OrderId, wire::Order> expulsions_;
   search::Blocks blocks_;
+  std::vector<dht::RouteName> revoked_routes_;
 };
 
 }  // namespace mosaic::members

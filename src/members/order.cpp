@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "dht/directory/route_name.h"
 #include "members/packed.h"
 #include "search/hex.h"
 #include "search/image_id.h"
@@ -56,7 +57,9 @@ bool Order::is_well_formed() const {
          (!text_.has_sponsor() || text_.sponsor().size() == sizeof(Card)) && is_set<PublicKey>(stewards.keys()) &&
          is_set<OrderId>(stewards.upheld()) && is_set<MemberId>(text_.expulsion().members()) &&
          is_set<InviteId>(text_.expulsion().invites()) && is_set<CardId>(text_.expulsion().kept()) &&
-         is_set<search::ImageId>(text_.block().images()) && is_set<PublicKey>(text_.block().publishers());
+         is_set<search::ImageId>(text_.block().images()) && is_set<PublicKey>(text_.block().publishers()) &&
+         std::ranges::all_of(text_.revocation().routes(),
+                             [](const auto& name) { return dht::RouteName::parse(name).has_value(); });
 }
 
 OrderId Order::mandate() const { return *unpack<OrderId>(text_.mandate()); }
@@ -88,6 +91,10 @@ std::vector<std::string> Order::in_words() const {
     const std::string verb = text_.block().lifts() ? "Unblock" : "Block";
     add_each<search::ImageId>(lines, verb + " the image", text_.block().images());
     add_each<PublicKey>(lines, verb + " the publisher", text_.block().publishers());
+  } else if (text_.has_revocation()) {
+    for (const std::string& route : text_.revocation().routes()) {
+      lines.push_back(fmt::format("Revoke the route {}.", route));
+    }
   } else {
     lines.emplace_back("Do something that this version of Mosaic cannot read.");
   }

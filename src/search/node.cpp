@@ -8,6 +8,7 @@
 #include "search/notes/note_holder.h"
 #include "search/records/finisher.h"
 #include "search/records/leftover_sweep.h"
+#include "search/records/past_guards.h"
 #include "search/records/recovery_repair.h"
 #include "transport/keyring.h"
 
@@ -48,6 +49,7 @@ struct Node::Parts {
         publisher(runtime, dht, index, records, catalogues, options.publisher_seed),
         searcher(runtime, dht.admission(), dht.directory(), dht.reads(), index, records, blocks) {
     guard_against_guests(dht, store);
+    dht.let_past_guards(may_pass_the_guards);
     rpc.limit_upload(options.upload_bytes_per_second);
     dht.admission().limit_upload(options.upload_bytes_per_second);
     if (options.gauges_upload) {

@@ -475,10 +475,14 @@ TEST(MissedRetirements, HoldersThatLackThousandsStoreThemInTurns) {
   for (const Plan& plan : many_splits(9000, network.world.random())) {
     file += vocabulary_record(plan);
   }
-  network.cut_power(0);
-  std::ignore = network.world.host(0).runtime().disk.replace("vocabulary", file);
+  // One peer's word would not be enough.
+  for (const size_t peer : {0, 2}) {
+    network.cut_power(peer);
+    std::ignore = network.world.host(peer).runtime().disk.replace("vocabulary", file);
+  }
   network.world.run_for(1s);
   network.start(0);
+  network.start(2);
   size_t stored = 0;
   for (const Time end = network.world.now() + 45s; network.world.now() < end; network.world.run_for(100ms)) {
     const size_t before = std::exchange(stored, retired_words(network.peer(1).store).size());

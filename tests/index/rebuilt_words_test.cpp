@@ -3,6 +3,9 @@
 
 #include <algorithm>
 
+#include "dht/gossip/fact_store.h"
+#include "dht/routing.pb.h"
+#include "dht/routing_methods.h"
 #include "index/postings/ending.h"
 #include "tests/index/clusters.h"
 #include "tests/index/index_network.h"
@@ -42,11 +45,19 @@ class RebuiltWords : public testing::TestWithParam<bool> {
       }
       ASSERT_TRUE(network.world.run(peer.index.save(image, dht::Version{1}, values, filing, {.background = true})));
     }
-    // A peer soon drops what it has of a range that it does not hold.
-    ASSERT_TRUE(network.world.run_until([&] {
-      return peer.store.apply(Ending{plan, Phase::retired}.as_entry()) && peer.index.vocabulary().knows(plan);
-    }));
+    dht::wire::News news;
+    news.set_link(dht::wire::News::VISIT);
+    pack_fact(*news.mutable_facts(), dht::TopicId::vocabulary, plan.bytes());
+    // Each hears it from two others.
+    const std::vector<size_t> running = network.running();
+    for (const size_t teller : std::span(running).first(3)) {
+      for (const size_t hearer : running) {
+        ASSERT_TRUE(network.world.run(network.peer(teller).rpc.ask<dht::wire::News>(network.peer(hearer).rpc.self(),
+                                                                                    dht::kNewsMethod, news, 1s)));
+      }
+    }
     network.world.run_for(5s);
+    ASSERT_TRUE(peer.index.vocabulary().knows(plan));
   }
 
   // They are never synced.

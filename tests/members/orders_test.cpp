@@ -30,6 +30,32 @@ TEST_F(Orders, AnAcknowledgedOneIsOnThreeDisks) {
             3);
 }
 
+TEST_F(Orders, ARevokedRouteIsForgottenByAll) {
+  found(5);
+  const dht::RouteName name = dht::RouteName::parse("8000000000000000/1@4000000000").value();
+  const auto has_it = [&](Peer& peer) {
+    return peer.node->dht().directory().route(name.range.first)->epoch == name.epoch;
+  };
+  for (Peer& peer : peers) {
+    peer.node->dht().directory().learn({name.range, name.epoch, {peers[0].node->dht().self()}});
+  }
+  world.run_for(5s);
+  ASSERT_TRUE(std::ranges::all_of(peers, has_it));
+  wire::Order order = peers[1].ledger().next_order();
+  order.mutable_revocation()->add_routes(name.text());
+  give(peers[1], signed_by(order, {steward}));
+  world.run_for(10s);
+  ASSERT_TRUE(std::ranges::all_of(peers, [](Peer& peer) { return peer.node->dht().directory().covers_ring(); }));
+  EXPECT_TRUE(std::ranges::none_of(peers, has_it));
+}
+
+TEST(RouteName, IsReadOnlyAsItIsWritten) {
+  for (const char* text : {"", "/@", "8000000000000000/1", "8000000000000001/1@5", "8000000000000000/99@5",
+                           "8000000000000000/1@4294967296", "8000000000000000/1@5 "}) {
+    EXPECT_EQ(dht::RouteName::parse(text), std::nullopt) << text;
+  }
+}
+
 TEST_F(Orders, TwoHoldersThatHaveLongBeenCutOffAcknowledgeNoneButCanInvite) {
   found(7);
   cut_off({0, 1});

@@ -24,6 +24,7 @@ struct Arguments {
   std::vector<std::string> images;
   std::vector<std::string> publishers;
   std::vector<std::string> keys;
+  std::vector<std::string> routes;
   std::optional<unsigned> need;
   std::string reason;
   bool now = false;
@@ -208,6 +209,12 @@ class Commands {
     add_now(as_order(add(group, "close", "End the standing invite, and keep its members", [](auto& peer, auto& given) {
       order(peer, given, expulsion_of(given), "The network is closed.");
     })));
+    as_order(add(group, "revoke", "Make every peer forget a false route",
+                 [](auto& peer, auto& given) {
+                   order(peer, given, {{"kind", "revoke"}, {"routes", given.routes}}, "Revoked.");
+                 }))
+        .add_option("ROUTE", given_->routes, "As the health names it")
+        ->required();
     with_file(add_offline(group, "show", "Say what an order in a file would do",
                           [](const Arguments& given) { return describe_order(given.file); }));
     with_file(add_offline(group, "sign", "Add your signature to an order in a file", [](const Arguments& given) {

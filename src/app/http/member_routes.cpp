@@ -139,8 +139,15 @@ std::optional<members::Expellees> read_wish(Wish wish, members::Duties& duties, 
     if ((block.images().empty() && block.publishers().empty()) || (!block.lifts() && order.reason().empty())) {
       throw std::runtime_error("name an image or a publisher, and give a reason for a block");
     }
+  } else if (kind == "revoke") {
+    for (const dht::RouteName& route : wish.take_list("routes", dht::RouteName::parse)) {
+      order.mutable_revocation()->add_routes(route.text());
+    }
+    if (!order.has_revocation()) {
+      throw std::runtime_error("name a route, as the health shows it");
+    }
   } else {
-    throw std::runtime_error("kind must be stewards, sponsor, expel, block or unblock");
+    throw std::runtime_error("kind must be stewards, sponsor, expel, block, unblock or revoke");
   }
   wish.require_all_taken();
   return expellees;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "app/peer/region_health.h"
 #include "dht/config.h"
@@ -127,6 +128,26 @@ void name_peers(Health& health, size_t peers, bool may_lack_quorum) {
   }
 }
 
+void judge_words(Health& health, const dht::Status& status, dht::Directory& directory) {
+  const std::vector<Address> repeaters = directory.false_words().repeaters();
+  for (const Address peer : repeaters | std::views::take(kMostPeersNamed)) {
+    health.add(State::degraded, fmt::format("The peer at {} keeps saying what others contradict. Check its memory and "
+                                            "its build, or have a steward expel it.",
+                                            peer.text()));
+  }
+  std::set<std::string> routes;
+  for (const dht::RangeStatus& held : status.ranges | std::views::filter(&dht::RangeStatus::answers_reads)) {
+    std::ranges::transform(directory.far_above(held.range, held.epoch), std::inserter(routes, routes.end()),
+                           &dht::RouteName::text);
+  }
+  if (!routes.empty()) {
+    health.add(State::degraded,
+               fmt::format("A route hides ranges that this peer serves. Unless `mosaic recover` has run without this "
+                           "peer, it is false, and a steward can undo it with `mosaic steward revoke {}`.",
+                           fmt::join(routes | std::views::take(kMostPeersNamed), " ")));
+  }
+}
+
 }  // namespace
 
 void Health::add(State at_least, std::string reason) {
@@ -196,6 +217,7 @@ Health HealthWatch::assess() {
   if (reach_advice_) {
     health.add(State::degraded, *reach_advice_);
   }
+  judge_words(health, status, node_.dht().directory());
   if (!count.mending.empty()) {
     health.add(State::degraded,
                "Ranges that a recovery rebuilt are being refilled from the images' records. Searches that need them "
@@ -209,9 +231,12 @@ Health HealthWatch::assess() {
                "This peer is handing in what it held in another past. Keep it running: until then, answers can be "
                "partial or busy.");
   } else if (const SomePeers owing = owing_records(node_.dht().directory()); !owing.empty()) {
-    health.add(State::degraded, fmt::format("{} a hand-in of records from another past. Searches are partial until it "
-                                            "ends. If this lasts, look at the log there.",
-                                            the_peers(owing, "reports", "report")));
+    health.add(State::degraded,
+               fmt::format("{} a hand-in of records from another past. {} If this lasts, look at the log there.",
+                           the_peers(owing, "reports", "report"),
+                           node_.dht().directory().awaits_records()
+                               ? "Searches are partial until it ends."
+                               : "Searches no longer wait for it, and lack those records."));
   }
   if (health.state != State::unavailable) {
     judge_answers(health);

@@ -15,7 +15,7 @@ constexpr Duration kLongestSync = 10s;
 Acceptor::Acceptor(Context& context, Replicas& replicas) : context_(context), replicas_(replicas) {
   context_.rpc.answer<wire::Proposal>(
       method::kPropose, tasks_,
-      [this](transport::Contact /*from*/, wire::Proposal proposal) { return vote(std::move(proposal)); });
+      [this](transport::Contact from, wire::Proposal proposal) { return vote(from, std::move(proposal)); });
 }
 
 Replica* Acceptor::open_to(const wire::Proposal& proposal, const wire::RangeEpoch& at, wire::Vote& vote) {
@@ -36,7 +36,6 @@ Replica* Acceptor::open_to(const wire::Proposal& proposal, const wire::RangeEpoc
 
 Replica* Acceptor::vote_on_value(const wire::Proposal& proposal, wire::Vote& vote) {
   const Config current = from_wire(proposal.current());
-  replicas_.adopt(current);
   Replica* replica = open_to(proposal, range_epoch(current), vote);
   const bool is_recruit = std::ranges::count(proposal.recruits(), static_cast<uint64_t>(context_.self.id)) > 0;
   if (replica == nullptr || (is_recruit && context_.leaving)) {
@@ -78,7 +77,10 @@ uint64_t Acceptor::room_to_stand_in() const {
   return is_suspended || context_.leaving || context_.store_is_failing() ? 0 : context_.store.room_bytes();
 }
 
-Task<wire::Vote> Acceptor::vote(wire::Proposal proposal) {
+Task<wire::Vote> Acceptor::vote(transport::Contact from, wire::Proposal proposal) {
+  if (!proposal.has_edit()) {
+    co_await replicas_.settle(from, from_wire(proposal.current()));
+  }
   wire::Vote vote;
   *vote.mutable_voter() = to_wire(context_.self);
   std::vector<Replica*> voted;

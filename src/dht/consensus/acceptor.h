@@ -12,7 +12,7 @@ class Acceptor {
   Acceptor(Context& context, Replicas& replicas);
 
  private:
-  Task<wire::Vote> vote(wire::Proposal proposal);
+  Task<wire::Vote> vote(transport::Contact from, wire::Proposal proposal);
   // These return the replica if it takes part, and otherwise put the reason in the vote.
   Replica* open_to(const wire::Proposal& proposal, const wire::RangeEpoch& at, wire::Vote& vote);
   Replica* vote_on_value(const wire::Proposal& proposal, wire::Vote& vote);

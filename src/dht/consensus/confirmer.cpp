@@ -165,7 +165,7 @@ void Confirmer::hear(Round& round, transport::Contact voter, const std::vector<E
     return;
   }
   unanswered_since_.erase(reply.from);
-  replicas_.adopt(answered.newer());
+  replicas_.hear({voter.address, reply.from}, answered.newer());
   // The voter was asked after the questions of all earlier rounds had come. So under load a lost message costs no
   // repeat.
   std::vector<Round*> served;

@@ -273,7 +273,7 @@ Task<> Leases::exchange(Message message) {
   replier.awaited_until = {};
   hear({to.address, reply->from}, answered.strain(), answered.load());
   context_.network_clock.hear({to.address, reply->from}, answered.network_clock());
-  replicas_.adopt(answered.newer());
+  replicas_.hear({to.address, reply->from}, answered.newer());
   for (int i = 0; i < heartbeat.claims_size(); ++i) {
     Replica* replica = replicas_.at(from_wire(heartbeat.claims(i).range()), heartbeat.claims(i).epoch());
     if (replica != nullptr && answered.verdicts(i) == wire::GRANTED) {

@@ -238,7 +238,7 @@ Task<std::vector<Proposer::Votes>> Proposer::run_phase(Phase phase) {
   co_await over.future();
 
   for (const wire::Vote& vote : votes) {
-    replicas_.adopt(vote.newer());
+    replicas_.hear(vote.voter(), vote.newer());
     highest_round_ = std::max(highest_round_, vote.promised().round());
   }
   // Then the recruits were not waited for, and their silence is not held against them.

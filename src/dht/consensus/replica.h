@@ -113,8 +113,11 @@ class Replica {
   // Even if nothing changes. A holder that has resigned serves nothing until then. A consent binds until then too, even
   // if its proposal was abandoned, because any voter that accepted that proposal may yet revive it.
   bool must_end_epoch(bool is_leaving) const {
-    return resigned_ || (consented() && is_leaving) || is_short_of_tickets();
+    return resigned_ || (consented() && is_leaving) || is_short_of_tickets() || must_outbid_;
   }
+  // A false route outranks this epoch's.
+  void set_must_outbid(bool must) { must_outbid_ = must; }
+  bool must_outbid() const { return must_outbid_; }
 
   // The copy.
 
@@ -211,6 +214,7 @@ class Replica {
   Time contested_until_{};
   bool is_newly_admitted_ = false;
   bool resigned_ = false;
+  bool must_outbid_ = false;
   Duration seated_at_{};
   uint64_t tickets_ = 0;
 

@@ -34,7 +34,7 @@ Replicas::Replicas(Context& context, std::function<void(Replica&, const std::opt
   context_.rpc.serve(method::kLearn, [this](transport::Request request) { tasks_.spawn(learn(std::move(request))); });
   context_.rpc.serve(method::kLearnEdit, [this](const transport::Request& request) {
     if (wire::DecidedEdit decided; decided.ParseFromString(request.body)) {
-      adopt(decided);
+      hear(request.from, decided);
       request.reply({});
     }
   });
@@ -108,18 +108,26 @@ std::vector<const Replica*> Replicas::overlapping(Range range) const {
   return found;
 }
 
-void Replicas::adopt(const wire::Configs& configs) {
+void Replicas::hear(transport::Contact from, const wire::Configs& configs) {
   for (const wire::Config& config : configs.configs()) {
-    adopt(from_wire(config));
+    hear(from, from_wire(config));
   }
 }
 
-void Replicas::adopt(const wire::DecidedEdit& decided) {
+void Replicas::hear(const wire::Peer& from, const wire::Configs& configs) { hear(from_wire(from).contact(), configs); }
+
+Task<> Replicas::settle(transport::Contact from, wire::Configs configs) {
+  for (const wire::Config& config : configs.configs()) {
+    co_await settle(from, from_wire(config));
+  }
+}
+
+void Replicas::hear(transport::Contact from, const wire::DecidedEdit& decided) {
   for (const wire::RangeEpoch& ended : decided.edit().ranges()) {
     const Replica* replica = at(from_wire(ended.range()), ended.epoch());
     if (std::optional<Config> next = replica != nullptr ? edited(replica->config(), decided.edit()) : std::nullopt) {
       next->times = from_wire(decided.times());
-      adopt(*next);
+      hear(from, *next);
     }
   }
 }
@@ -129,13 +137,14 @@ Task<> Replicas::learn(transport::Request request) {
   if (!configs.ParseFromString(request.body)) {
     co_return;
   }
-  adopt(configs);
+  co_await settle(request.from, configs);
   wire::LearnReply reply;
   *reply.mutable_peer() = to_wire(context_.self);
+  bool knows_all = true;
   for (const wire::Config& config : configs.configs()) {
-    answer_mismatch(from_wire(config.range()), config.epoch(), *reply.mutable_newer());
+    knows_all &= answer_mismatch(from_wire(config.range()), config.epoch(), *reply.mutable_newer()) != wire::BEHIND;
   }
-  if (co_await context_.store.sync()) {
+  if (knows_all && co_await context_.store.sync()) {
     request.reply(reply.SerializeAsString());
   }
 }
@@ -216,7 +225,7 @@ Task<> Replicas::learn_from(transport::Contact contact, Config known) {
   const wire::Config question = to_wire(known);
   if (const auto reply =
           co_await context_.rpc.ask<wire::SurveyReply>(contact, method::kSurvey, question, kLearnTimeout)) {
-    adopt(reply->newer());
+    hear(contact, reply->newer());
   }
 }
 
@@ -301,14 +310,16 @@ void Replicas::tick() {
   }
 }
 
-void Replicas::publish_route(const Replica& replica) {
+void Replicas::publish_route(Replica& replica) {
   std::vector<PeerId> expected_back;
   for (const Member& member : replica.config().members) {
     if (member.suspended || member.role == Role::filling) {
       expected_back.push_back(member.peer.id);
     }
   }
-  context_.directory.publish(replica.config().route(), expected_back);
+  const Route route = replica.config().route();
+  context_.directory.publish(route, expected_back);
+  replica.set_must_outbid(replica.leads() && context_.directory.can_outbid(route));
 }
 
 Duration Replicas::time_to_keep_copy(const Config& config) const {
@@ -394,7 +405,9 @@ void Replicas::announce(const wire::Configs& configs, std::vector<PeerInfo> othe
       others.push_back(from_wire(member.peer()));
     }
   }
-  adopt(configs);
+  for (const wire::Config& config : configs.configs()) {
+    adopt(from_wire(config));
+  }
   const std::string body = configs.SerializeAsString();
   for (const transport::Contact& contact : contacts(others)) {
     tasks_.spawn(tell(contact, method::kLearn, body));
@@ -405,7 +418,7 @@ void Replicas::announce(const wire::DecidedEdit& decided, const std::vector<Peer
   for (const transport::Contact& contact : contacts(members)) {
     tasks_.spawn(tell(contact, method::kLearnEdit, decided.SerializeAsString()));
   }
-  adopt(decided);
+  hear(context_.self.contact(), decided);
 }
 
 void Replicas::teach(transport::Contact contact, const Replica& replica) {
@@ -436,6 +449,11 @@ std::vector<transport::Contact> Replicas::contacts(const Config& config) const {
   std::vector<PeerInfo> peers;
   std::ranges::transform(config.members, std::back_inserter(peers), &Member::peer);
   return contacts(peers);
+}
+
+bool Replicas::is_member(transport::Contact peer, const Config& config) const {
+  return config.place_of(peer.incarnation) ||
+         std::ranges::count(contacts(config), peer.address, &transport::Contact::address) > 0;
 }
 
 bool Replicas::can_answer(Key key) const {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "dht/consensus/clearance.h"
+#include "dht/consensus/config_claims.h"
 #include "dht/consensus/confirmer.h"
 #include "dht/consensus/horizon.h"
 #include "dht/consensus/lineage.h"
@@ -37,13 +38,19 @@ class Replicas : public ReplicaView, public JurySeats {
   OverruledCopies& overruled() { return overruled_; }
   Replica* containing(Key key);
   const Replica* containing(Key key) const;
+  std::vector<const Replica*> overlapping(Range range) const;
   // Null unless exactly this range and epoch is the newest known.
   Replica* at(Range range, Epoch epoch);
   Replica* at(const Config& config) { return at(config.range, config.epoch); }
 
   // Takes in a decided configuration, unless something as new is known. Gives up data that is no longer needed.
   void adopt(const Config& config);
-  void adopt(const wire::Configs& configs);
+  // The same for another peer's word. What is in doubt is adopted later or never, and only `settle` waits for that.
+  void hear(transport::Contact from, const Config& config) { claims_.hear(from, config); }
+  void hear(transport::Contact from, const wire::Configs& configs);
+  void hear(const wire::Peer& from, const wire::Configs& configs);
+  Task<> settle(transport::Contact from, Config config) { return claims_.settle(from, std::move(config)); }
+  Task<> settle(transport::Contact from, wire::Configs configs);
   // Adopts the configurations, and tells their members and `others`.
   void announce(const wire::Configs& configs, std::vector<PeerInfo> others);
   void announce(const wire::DecidedEdit& decided, const std::vector<PeerInfo>& members);
@@ -70,6 +77,7 @@ class Replicas : public ReplicaView, public JurySeats {
   // Call it about once a second.
   void tick();
 
+  bool is_member(transport::Contact peer, const Config& config) const;
   // Where the peers may be found: at their named addresses, and at any newer ones that gossip has brought.
   std::vector<transport::Contact> contacts(const std::vector<PeerInfo>& peers) const;
   std::vector<transport::Contact> contacts(const Config& config) const;
@@ -85,9 +93,8 @@ class Replicas : public ReplicaView, public JurySeats {
   Task<bool> remember(Duration time) override;
 
  private:
-  std::vector<const Replica*> overlapping(Range range) const;
   // For the ranges that this peer knows in those very epochs. It is taught the others.
-  void adopt(const wire::DecidedEdit& decided);
+  void hear(transport::Contact from, const wire::DecidedEdit& decided);
   void adopt_if_newer(const Config& config);
   // Call it before adopting the configuration.
   void note_copies_overruled_by(const Config& config);
@@ -98,7 +105,7 @@ class Replicas : public ReplicaView, public JurySeats {
   std::optional<Replica> carve(Range range);
   Replica& install(Replica replica);
   void load_notes();
-  void publish_route(const Replica& replica);
+  void publish_route(Replica& replica);
   // For a witness of a range that has three serving holders.
   Duration time_to_keep_copy(const Config& config) const;
   // Makes it a leftover, unless the range's history lists it.
@@ -117,6 +124,7 @@ class Replicas : public ReplicaView, public JurySeats {
   OverruledCopies overruled_{context_.store};
   Lineage lineage_{context_, replicas_};
   Confirmer confirmer_{context_, *this};
+  ConfigClaims claims_{context_, *this};
   Clearance clearance_{context_};
   Horizon horizon_{context_.clock(), context_.store, context_.rpc.shared_clock()};
   Juror juror_{context_.rpc, *this};

@@ -23,6 +23,11 @@ constexpr uint8_t kUnroutedDepth = 4;
 constexpr Duration kPassesWithin = 2min;
 // Readers know only the gossiped holders, and need one to ask and one to hedge with.
 constexpr int kLeastThatServe = 2;
+// Without a recovery, only a folder of another lineage has records to bring. Searches have lacked those all along.
+constexpr Duration kHandInOfAStranger = 5min;
+constexpr Duration kHandInAfterRecovery = 1h;
+// A liar may have taken many steps. A recovery takes more.
+constexpr Epoch kMostOutbid = kOrdinaryStep * kOrdinaryStep;
 
 std::vector<PeerId> ids_of(const std::vector<PeerInfo>& peers) {
   std::vector<PeerId> ids(peers.size());
@@ -51,7 +56,8 @@ Directory::Directory(Runtime& runtime, transport::Rpc& rpc, Gossip& gossip, cons
       gossip_(gossip),
       peers_(runtime, gossip, self, level, client_only, [this] { addresses_.save_soon(); }),
       routes_(gossip),
-      addresses_(runtime, peers_, std::move(contacts)) {
+      addresses_(runtime, peers_, std::move(contacts)),
+      false_words_(runtime) {
   rpc.serve(kFindRouteMethod, [this](const transport::Request& request) {
     request.reply(describe_route(ByteReader(request.body).read<Key>()));
   });
@@ -77,7 +83,8 @@ void Directory::publish(const Route& route, std::span<const PeerId> expected_bac
     return;
   }
   const RouteRow* row = routes_.find(route.range.first);
-  if (row == nullptr || row->range() != route.range || era_of(row->epoch) < era_of(route.epoch)) {
+  if (row == nullptr || row->range() != route.range || era_of(row->epoch) < era_of(route.epoch) ||
+      routes_.any_inside(route.range, [](const RouteRow& /*false split*/) { return true; })) {
     learn(route);
     return;
   }
@@ -90,6 +97,39 @@ void Directory::publish(const Route& route, std::span<const PeerId> expected_bac
   }
   if (is_news) {
     learn(route);
+  }
+}
+
+bool Directory::can_outbid(const Route& route) const {
+  const auto is_in_the_way = [&](const RouteRow& row) {
+    return row.epoch >= route.epoch && row.epoch - route.epoch < kMostOutbid &&
+           (row.epoch > route.epoch || row.range() != route.range ||
+            !std::ranges::equal(routes_.holders(row), route.holders, {}, {}, &PeerInfo::id));
+  };
+  const RouteRow* row = routes_.find(route.range.first);
+  return (row != nullptr && is_in_the_way(*row)) || routes_.any_inside(route.range, is_in_the_way) ||
+         routes_.is_revoked({route.range, route.epoch});
+}
+
+std::vector<RouteName> Directory::far_above(Range range, Epoch epoch) const {
+  std::vector<RouteName> names;
+  const auto note = [&](const RouteRow& row) {
+    if (row.epoch > epoch && row.epoch - epoch >= kMostOutbid) {
+      names.push_back({row.range(), row.epoch});
+    }
+    return false;
+  };
+  if (const RouteRow* row = routes_.find(range.first); row != nullptr && row->depth <= range.depth) {
+    note(*row);
+  }
+  routes_.any_inside(range, note);
+  return names;
+}
+
+void Directory::revoke(RouteName name) {
+  // Peers that had the order first have already passed on the true routes.
+  if (routes_.revoke(name)) {
+    gossip_.compare_soon(TopicId::routes);
   }
 }
 
@@ -167,9 +207,9 @@ std::string Directory::describe_route(Key key) const {
 void Directory::absorb(std::string_view description) {
   if (wire::RouteDescription parsed; parsed.ParseFromArray(description.data(), static_cast<int>(description.size()))) {
     for (const std::string& peer : parsed.peers()) {
-      peers_.merge(peer);
+      gossip_.hear(TopicId::peers, peer);
     }
-    routes_.merge(parsed.route());
+    gossip_.hear(TopicId::routes, parsed.route());
     if (const RouteRow* row = parsed.live_holders().empty() ? nullptr : routes_.find(Key{parsed.live_key()})) {
       std::vector<PeerId> holders;
       std::ranges::transform(parsed.live_holders(), std::back_inserter(holders),
@@ -182,6 +222,10 @@ void Directory::absorb(std::string_view description) {
 std::optional<PeerInfo> Directory::peer(PeerId id) const {
   const PeerRow* row = peers_.find(id);
   return row != nullptr ? std::optional(row->info) : std::nullopt;
+}
+
+bool Directory::awaits_records() const {
+  return peers_.has_new_debtor(routes_.knows_later_era() ? kHandInAfterRecovery : kHandInOfAStranger);
 }
 
 bool Directory::knows_only(Address address) const {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "dht/directory/address_book.h"
+#include "dht/directory/false_words.h"
 #include "dht/directory/grades.h"
 #include "dht/directory/live_routes.h"
 #include "dht/directory/route_table.h"
@@ -31,6 +32,12 @@ class Directory {
   // For a range's members, at each epoch and about once a second. In a large network it spreads no change that is
   // likely to pass: one that only reorders the holders, or lacks some of those that are `expected_back`.
   void publish(const Route& route, std::span<const PeerId> expected_back);
+  // Whether a route that this one does not outrank says otherwise, and a few more epochs would outrank it.
+  bool can_outbid(const Route& route) const;
+  // The routes that outrank this one by more than that.
+  std::vector<RouteName> far_above(Range range, Epoch epoch) const;
+  // Forgets the route, and takes it no more. The ranges that it hid tell theirs again.
+  void revoke(RouteName name);
   // The newest route known for the key, with the newest known run of each holder. After a split its range may be wider
   // than the true one. In a large network it may have holders that are suspended, and then most likely at its end.
   std::optional<Route> route(Key key) const;
@@ -73,6 +80,8 @@ class Directory {
   void declare_area(uint32_t area) { peers_.declare_area(area); }
   void declare_relaying(std::optional<Ipv6Host> ipv6_host) { peers_.declare_relaying(ipv6_host); }
   void declare_owing_records(bool owes) { peers_.declare_owing_records(owes); }
+  // Whether records are to be expected that the network lacks. Only their holder can say so, and so its word lapses.
+  bool awaits_records() const;
   // See PeerTable::stop_disputing.
   void stop_disputing() { peers_.stop_disputing(); }
   // These peers are about to be shut out, so this one gives them no new seat. It replaces the last call's.
@@ -101,6 +110,7 @@ class Directory {
   const PeerTable& peers() const { return peers_; }
   const RouteTable& routes() const { return routes_; }
   const Grades& grades() const { return grades_; }
+  FalseWords& false_words() { return false_words_; }
 
  private:
   // Gossip then has a budget, which the suspensions of one partition would use up for minutes.
@@ -118,6 +128,7 @@ class Directory {
   // When each range's route was last asked for, if that was lately.
   std::map<Range, Time> searched_;
   std::set<PeerId> shunned_;
+  FalseWords false_words_;
   TaskScope questions_;
 };
 

@@ -15,6 +15,8 @@ constexpr size_t kFewGone = 256;
 constexpr std::chrono::seconds kKeepFewGone = 24h * 7;
 constexpr std::chrono::seconds kKeepManyGone = 1h;
 constexpr size_t kMostForgottenInASecond = 64;
+constexpr uint64_t kOrdinaryStampStep = 4096;
+constexpr Duration kPauseBetweenDebts = 10min;
 
 enum Flag : uint8_t {
   kGone = 1,
@@ -135,6 +137,27 @@ void PeerTable::merge(std::string_view fact) {
   }
 }
 
+std::optional<Surprise> PeerTable::surprise_in(std::string_view fact) const {
+  const std::optional<PeerRow> claim = PeerRow::parse(fact, 0);
+  if (!claim || claim->stamp <= kOrdinaryStampStep) {
+    return std::nullopt;
+  }
+  const PeerRow* known = find(claim->info.id);
+  if (known != nullptr ? claim->stamp <= known->stamp + kOrdinaryStampStep : claim->gone()) {
+    return std::nullopt;
+  }
+  return Surprise{place_of(*claim), std::string(fact), {claim->info.id}, known == nullptr};
+}
+
+Stance PeerTable::stance_on(std::string_view gist, Address /*teller*/) const {
+  const std::optional<PeerRow> claim = PeerRow::parse(gist, 0);
+  const PeerRow* known = claim ? find(claim->info.id) : nullptr;
+  if (known == nullptr) {
+    return Stance::none;
+  }
+  return known->stamp >= claim->stamp ? Stance::confirms : Stance::denies;
+}
+
 void PeerTable::consider(PeerRow claim) {
   if (claim.info.id == self_.id && claim.info.incarnation != self_.incarnation && claim.alive()) {
     other_run_ = {claim.info, other_run_.claims + 1};
@@ -179,7 +202,9 @@ void PeerTable::store(const PeerRow& row) {
     --alive_at_level_[old->level];
     gossip_.removed(TopicId::peers, place_of(*old), old->fact());
     count_out(*old);
-    owing_records_.erase(row.info.id);
+    if (owing_records_.erase(row.info.id) > 0) {
+      debts_.at(row.info.id).last_stated = runtime_.clock.now();
+    }
     if (row.gone() && !row.condition.leaving) {
       losses_.add(row.info.id);
     }
@@ -191,6 +216,11 @@ void PeerTable::store(const PeerRow& row) {
     gossip_.added(TopicId::peers, place_of(row), row.fact());
     count_in(row);
     if (row.condition.owes_records) {
+      const Time now = runtime_.clock.now();
+      std::erase_if(debts_, [&](const auto& debt) {
+        return !owing_records_.contains(debt.first) && now >= debt.second.last_stated + kPauseBetweenDebts;
+      });
+      debts_.try_emplace(row.info.id, Debt{now, now});
       owing_records_.insert(row.info.id);
     }
     if (const PeerRow* old = find(row.info.id); old != nullptr && old->gone()) {
@@ -209,6 +239,11 @@ void PeerTable::store(const PeerRow& row) {
   if (on_change_) {
     on_change_();
   }
+}
+
+bool PeerTable::has_new_debtor(Duration patience) const {
+  return std::ranges::any_of(owing_records_,
+                             [&](PeerId id) { return runtime_.clock.now() < debts_.at(id).since + patience; });
 }
 
 size_t PeerTable::count_from(Level level) const {

@@ -103,6 +103,9 @@ class PeerTable : public Topic {
             std::function<void()> on_change);
 
   void merge(std::string_view fact) override;
+  // A peer must always have stamps left with which to contradict a claim.
+  std::optional<Surprise> surprise_in(std::string_view fact) const override;
+  Stance stance_on(std::string_view gist, Address teller) const override;
   void scan(Range places, const Visitor& visit) const override;
   void recall(Key place, const Visitor& visit) const override;
   // Routes keep naming the holders that are out, so readers rely on these facts to avoid them.
@@ -151,6 +154,8 @@ class PeerTable : public Topic {
   std::vector<PeerInfo> near(Key key, size_t count) const;
   std::vector<PeerInfo> sample(size_t count) const;
   const std::set<PeerId>& owing_records() const { return owing_records_; }
+  // Whether any of those has said so for less than that long. Short pauses count too.
+  bool has_new_debtor(Duration patience) const;
   size_t machine_count() const { return machines_.size(); }
   // Those with a peer that is not part-time, and one such peer for each of up to `count` of them.
   size_t steady_machine_count() const { return steady_machines_; }
@@ -220,6 +225,11 @@ class PeerTable : public Topic {
   mutable std::optional<bool> landscape_for_outage_;
   Mates mates_;
   std::set<PeerId> owing_records_;
+  struct Debt {
+    Time since;
+    Time last_stated;
+  };
+  std::map<PeerId, Debt> debts_;
   OtherRun other_run_;
   bool disputes_ = true;
   std::set<PeerId> disputed_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <boost/container/static_vector.hpp>
 #include <utility>
 
 #include "runtime/bytes.h"
@@ -10,6 +11,28 @@ namespace mosaic::dht {
 namespace {
 
 RingOrder order_of(Range range) { return {static_cast<uint64_t>(range.first), range.depth}; }
+
+// A fact without its holders.
+constexpr size_t kGistBytes = sizeof(Key) + sizeof(Range::depth) + sizeof(Epoch);
+
+struct Told {
+  static std::optional<Told> parse(std::string_view fact) {
+    ByteReader reader(fact);
+    Told told{{reader.read<Key>(), reader.read<uint8_t>()}, reader.read<Epoch>(), {}};
+    while (!reader.done() && told.holders.size() < kMaxRouteHolders) {
+      told.holders.push_back(reader.read<PeerId>());
+    }
+    const Range range = told.range;
+    const bool is_sound = reader.ok() && reader.done() && range.depth <= Range::kMaxDepth &&
+                          range == Range::around(range.first, range.depth);
+    return is_sound ? std::optional(told) : std::nullopt;
+  }
+  std::span<const PeerId> ids() const { return {holders.data(), holders.size()}; }
+
+  Range range;
+  Epoch epoch = 0;
+  boost::container::static_vector<PeerId, kMaxRouteHolders> holders;
+};
 
 }  // namespace
 
@@ -33,18 +56,47 @@ std::string RouteTable::fact(const RouteRow& row) const {
 }
 
 void RouteTable::merge(std::string_view fact) {
-  ByteReader reader(fact);
-  const Range range{reader.read<Key>(), reader.read<uint8_t>()};
-  const auto epoch = reader.read<Epoch>();
-  std::array<PeerId, kMaxRouteHolders> ids{};
-  size_t count = 0;
-  while (!reader.done() && count < ids.size()) {
-    ids[count++] = reader.read<PeerId>();
+  if (const std::optional<Told> told = Told::parse(fact)) {
+    learn(told->range, told->epoch, told->ids());
   }
-  if (reader.ok() && reader.done() && range.depth <= Range::kMaxDepth &&
-      range == Range::around(range.first, range.depth)) {
-    learn(range, epoch, {ids.data(), count});
+}
+
+std::optional<Surprise> RouteTable::surprise_in(std::string_view fact) const {
+  const std::optional<Told> told = Told::parse(fact);
+  if (!told || !is_news(told->range, told->epoch, told->ids())) {
+    return std::nullopt;
   }
+  const auto& [range, epoch, ids] = *told;
+  const RouteRow* outer = deepest_around(range.first, range.depth);
+  const bool widens = any_inside(range, [&](const RouteRow& row) { return row.epoch < told->epoch; });
+  // Each split takes an epoch.
+  if (outer != nullptr && !widens && epoch - outer->epoch <= kOrdinaryStep &&
+      std::cmp_less_equal(range.depth - outer->depth, epoch - outer->epoch) &&
+      std::ranges::find_first_of(ids, holders(*outer)) != ids.end()) {
+    return std::nullopt;
+  }
+  return Surprise{
+      range.first, std::string(fact.substr(0, kGistBytes)), {ids.begin(), ids.end()}, outer == nullptr && !widens};
+}
+
+Stance RouteTable::stance_on(std::string_view gist, Address /*teller*/) const {
+  const std::optional<Told> told = Told::parse(gist);
+  if (told && is_revoked({told->range, told->epoch})) {
+    return Stance::denies;
+  }
+  if (!told || find(told->range.first) == nullptr) {
+    return Stance::none;
+  }
+  return is_news(told->range, told->epoch, {}) ? Stance::denies : Stance::confirms;
+}
+
+bool RouteTable::any_inside(Range range, const std::function<bool(const RouteRow&)>& test) const {
+  bool is_found = false;
+  rows_.ascend({static_cast<uint64_t>(range.first), range.depth + 1}, [&](const RouteRow& row) {
+    is_found = range.contains(row.first) && test(row);
+    return range.contains(row.first) && !is_found;
+  });
+  return is_found;
 }
 
 void RouteTable::scan(Range places, const Visitor& visit) const {
@@ -57,19 +109,39 @@ void RouteTable::scan(Range places, const Visitor& visit) const {
   });
 }
 
-bool RouteTable::learn(Range range, Epoch epoch, std::span<const PeerId> ids) {
-  ids = ids.first(std::min(ids.size(), kMaxRouteHolders));
-  const RouteRow* outer = deepest_around(range.first, range.depth);
-  if (outer != nullptr) {
+bool RouteTable::is_news(Range range, Epoch epoch, std::span<const PeerId> ids) const {
+  if (const RouteRow* outer = deepest_around(range.first, range.depth)) {
     // Rival routes of one epoch can only follow a forced recovery. Any rule will do, if all peers share it.
     const bool loses_tie = outer->depth == range.depth && !std::ranges::lexicographical_compare(holders(*outer), ids);
     if (outer->epoch > epoch || (outer->epoch == epoch && loses_tie)) {
       return false;
     }
   }
-  if (covered(range, range.depth + 1, epoch)) {
+  return !covered(range, range.depth + 1, epoch) && !is_revoked({range, epoch});
+}
+
+bool RouteTable::revoke(RouteName name) {
+  revoked_.insert(name);
+  const RouteRow* row = rows_.find(order_of(name.range));
+  if (row == nullptr || row->epoch != name.epoch) {
     return false;
   }
+  erase(*row);
+  covers_ring_ = false;
+  highest_era_ = 0;
+  rows_.ascend({}, [this](const RouteRow& left) {
+    highest_era_ = std::max(highest_era_, era_of(left.epoch));
+    return true;
+  });
+  return true;
+}
+
+bool RouteTable::learn(Range range, Epoch epoch, std::span<const PeerId> ids) {
+  ids = ids.first(std::min(ids.size(), kMaxRouteHolders));
+  if (!is_news(range, epoch, ids)) {
+    return false;
+  }
+  const RouteRow* outer = deepest_around(range.first, range.depth);
   if (era_of(epoch) > era_of(outer != nullptr ? outer->epoch : 0)) {
     highest_era_ = std::max(highest_era_, era_of(epoch));
     if (on_later_era_) {

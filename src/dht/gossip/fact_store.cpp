@@ -58,19 +58,30 @@ void FactStore::announce(TopicId id, Key place, std::string_view fact) {
   (*this)[static_cast<size_t>(id)].log.add({place, short_hash(fact), source_of(fact), false});
 }
 
-size_t FactStore::merge(std::string_view packed, transport::Incarnation source) {
-  const uint64_t before = merged_;
+void FactStore::merge(TopicId id, std::string_view fact, transport::Incarnation source) {
   merging_source_ = source_tag(source);
+  merging_ = fact;
+  topic(static_cast<uint32_t>(id))->merge(fact);
+  merging_ = {};
+}
+
+void FactStore::hear(TopicId id, std::string_view fact, const Telling& telling) {
+  if (screen_ == nullptr || !screen_->holds_back(id, fact, telling)) {
+    merge(id, fact, telling.teller.value_or(transport::Contact{}).incarnation);
+  }
+}
+
+size_t FactStore::hear(std::string_view packed, const Telling& telling) {
+  const uint64_t before = received_;
   for (ByteReader reader(packed); !reader.done();) {
-    Topic* owner = topic(reader.read<uint8_t>());
-    merging_ = reader.take(reader.read<uint16_t>());
-    if (owner != nullptr && reader.ok() && merging_.size() <= kMaxFactBytes) {
-      ++merged_;
-      owner->merge(merging_);
+    const auto id = reader.read<TopicId>();
+    const std::string_view fact = reader.take(reader.read<uint16_t>());
+    if (topic(static_cast<uint32_t>(id)) != nullptr && reader.ok() && fact.size() <= kMaxFactBytes) {
+      ++received_;
+      hear(id, fact, telling);
     }
   }
-  merging_ = {};
-  return merged_ - before;
+  return received_ - before;
 }
 
 }  // namespace mosaic::dht

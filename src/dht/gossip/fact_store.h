@@ -55,10 +55,15 @@ class FactStore {
   void added(TopicId id, Key place, std::string_view fact);
   void removed(TopicId id, Key place, std::string_view fact);
   void announce(TopicId id, Key place, std::string_view fact);
+  void merge(TopicId id, std::string_view fact, transport::Incarnation source);
+  void hear(TopicId id, std::string_view fact, const Telling& telling);
+  // Returns how many facts there were.
+  size_t hear(std::string_view packed, const Telling& telling);
+  uint64_t received() const { return received_; }
 
-  // Hands packed facts to their topics, and returns how many there were.
-  size_t merge(std::string_view packed, transport::Incarnation source);
-  uint64_t merged() const { return merged_; }
+  void set_screen(Screen* screen) { screen_ = screen; }
+  std::vector<Address> sources() const { return screen_ != nullptr ? screen_->sources() : std::vector<Address>(); }
+  size_t held_back() const { return screen_ != nullptr ? screen_->fresh_count() : 0; }
 
  private:
   uint32_t source_of(std::string_view fact) const { return fact == merging_ ? merging_source_ : 0; }
@@ -67,7 +72,8 @@ class FactStore {
   std::array<Shelf, kTopicCount> shelves_;
   std::string_view merging_;
   uint32_t merging_source_ = 0;
-  uint64_t merged_ = 0;
+  uint64_t received_ = 0;
+  Screen* screen_ = nullptr;
 };
 
 }  // namespace mosaic::dht

@@ -94,11 +94,14 @@ bool Feed::tell(FactStore& facts, Time now, Duration urgent_savings, wire::News&
     span.set_to(told);
     behind_[topic] = told < shelf.log.end() && !shelf.in_bulk;
   }
+  for (const Address source : out.empty() ? std::vector<Address>() : facts.sources()) {
+    news.add_sources(source.packed());
+  }
   news.set_is_behind(behind_.any());
   return room == 0;
 }
 
-Topics Feed::hear(FactStore& facts, const wire::News& news) {
+Topics Feed::hear(FactStore& facts, Address from, const wire::News& news) {
   allowance_ = news.allowance();
   Topics missed;
   for (size_t topic = 0; topic < std::min<size_t>(kTopicCount, news.spans_size()); ++topic) {
@@ -110,7 +113,9 @@ Topics Feed::hear(FactStore& facts, const wire::News& news) {
       heard = std::max(heard, span.to());
     }
   }
-  facts.merge(news.facts(), run_);
+  std::vector<Address> sources;
+  std::ranges::transform(news.sources(), std::back_inserter(sources), &Address::unpack);
+  facts.hear(news.facts(), {transport::Contact{from, run_}, sources});
   return missed;
 }
 

@@ -27,7 +27,7 @@ class Feed {
   // Says only where both ends stand.
   void withhold(wire::News& news) const;
   // Returns the topics in which news was missed.
-  Topics hear(FactStore& facts, const wire::News& news);
+  Topics hear(FactStore& facts, Address from, const wire::News& news);
   // Goes on from where the other end says that it stands.
   void resume(const wire::News& news);
   void start_again() { told_ = {}; }

@@ -69,6 +69,13 @@ class Gossip::Engine {
     wake_by(now());
   }
 
+  void compare_soon(TopicId id) {
+    for (auto& [address, link] : links_->all()) {
+      link.gaps.set(static_cast<size_t>(id));
+    }
+    wake_by(now());
+  }
+
   void spread_soon() {
     if (links_) {
       wake_by(now() + kGather);
@@ -179,7 +186,7 @@ class Gossip::Engine {
 
   void hear(Link& link, const wire::News& news) {
     links_->heard(link, news);
-    link.gaps |= link.feed.hear(facts_, news);
+    link.gaps |= link.feed.hear(facts_, link.contact.address, news);
     caught_up_ |= link.feed.has_heard() && link.gaps.none() && !link.is_pulled && !news.is_behind();
   }
 
@@ -237,6 +244,7 @@ class Gossip::Engine {
     Link passing;
     Link* lasting = links_->accept(request.from, news);
     Link& link = lasting != nullptr ? *lasting : passing;
+    link.contact.address = request.from.address;
     link.meet(request.from.incarnation);
     const bool is_stranger = Incarnation{news.heard_run()} != rpc_.self().incarnation;
     const bool crosses_call = link.call && link.healthy() && !is_stranger;
@@ -340,11 +348,18 @@ void Gossip::announce(TopicId id, Key place, std::string_view fact) {
 }
 
 void Gossip::removed(TopicId id, Key place, std::string_view fact) { engine_->facts().removed(id, place, fact); }
+void Gossip::set_screen(Screen* screen) { engine_->facts().set_screen(screen); }
+const Topic* Gossip::topic(uint32_t id) const { return engine_->facts().topic(id); }
+void Gossip::hear(TopicId id, std::string_view fact) { engine_->facts().hear(id, fact, {}); }
+
+void Gossip::merge(TopicId id, std::string_view fact, Incarnation source) { engine_->facts().merge(id, fact, source); }
+
+void Gossip::compare_soon(TopicId id) { engine_->compare_soon(id); }
 void Gossip::limit_allowances(double share) { engine_->limit_allowances(share); }
 void Gossip::excuse_lateness(Duration excuse) { engine_->excuse_lateness(excuse); }
 void Gossip::start(Partners& partners) { engine_->start(partners); }
 bool Gossip::caught_up() const { return engine_->caught_up(); }
 Duration Gossip::unanswered_for() const { return engine_->unanswered_for(); }
-uint64_t Gossip::facts_received() const { return engine_->facts().merged(); }
+uint64_t Gossip::facts_received() const { return engine_->facts().received(); }
 
 }  // namespace mosaic::dht

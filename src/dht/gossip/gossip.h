@@ -5,9 +5,12 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
+#include <span>
 #include <string_view>
+#include <vector>
 
-#include "dht/key.h"
+#include "dht/peer_info.h"
 #include "runtime/runtime.h"
 #include "transport/rpc.h"
 
@@ -18,6 +21,19 @@ class Partners;
 enum class TopicId : uint8_t { peers, routes, vocabulary };
 inline constexpr size_t kTopicCount = 3;
 inline constexpr size_t kMaxFactBytes = size_t{16} * 1024;
+
+// News that would do lasting harm if it were false, and so needs the word of two peers.
+struct Surprise {
+  Key place{};
+  // As much of it as `Topic::stance_on` needs.
+  std::string gist;
+  // They should know of it, as should the holders of the place.
+  std::vector<PeerId> named{};
+  // One word is then enough, if other peers know nothing of the subject either.
+  bool displaces_nothing = false;
+};
+
+enum class Stance : uint8_t { none, denies, confirms };
 
 // A set of facts, stored however its owner likes. Each fact has a place on the ring, and places are evenly spread.
 // Peers that have merged the same facts must end up holding the same bytes.
@@ -34,6 +50,29 @@ class Topic {
   virtual void recall(Key place, const Visitor& visit) const { scan(Range::around(place, Range::kMaxDepth), visit); }
   // Whether its news may save up a link's allowance for long, so that a burst of it need not wait.
   virtual bool is_urgent() const { return false; }
+  // Nothing if one peer's word is enough for the fact, or it is no news.
+  virtual std::optional<Surprise> surprise_in(std::string_view /*fact*/) const { return std::nullopt; }
+  // What this peer knows of a fact that `teller` has told another. The gist may be malformed.
+  virtual Stance stance_on(std::string_view /*gist*/, Address /*teller*/) const { return Stance::none; }
+};
+
+struct Telling {
+  // Nothing if it is not known.
+  std::optional<transport::Contact> teller;
+  // The teller's `Screen::sources`.
+  std::span<const Address> sources{};
+};
+
+// Stands between other peers' facts and the topics.
+class Screen {
+ public:
+  virtual ~Screen() = default;
+  // If so, it may merge the fact later.
+  virtual bool holds_back(TopicId topic, std::string_view fact, const Telling& telling) = 0;
+  // The peers that brought the last facts which were held back and then merged.
+  virtual std::vector<Address> sources() const = 0;
+  // Of the facts that are held back, those that are likely to be merged in a moment.
+  virtual size_t fresh_count() const = 0;
 };
 
 class Gossip {
@@ -50,6 +89,18 @@ class Gossip {
   void removed(TopicId id, Key place, std::string_view fact);
   // Spreads a fact that peers need not agree on, such as a tombstone that each forgets in its own time.
   void announce(TopicId id, Key place, std::string_view fact);
+
+  // Null for none. It must live until it is replaced.
+  void set_screen(Screen* screen);
+  // Null unless it has been added.
+  const Topic* topic(uint32_t id) const;
+  // For a fact that another peer has told in some other message. REQUIRES: the topic has been added.
+  void hear(TopicId id, std::string_view fact);
+  // Likewise, but past the screen. It is not passed back to `source`.
+  void merge(TopicId id, std::string_view fact, transport::Incarnation source);
+
+  // Catches up by difference with each partner.
+  void compare_soon(TopicId id);
 
   // Leaves this share of the usual allowances. News grows with a network, so a small one then lags as a large one
   // would.

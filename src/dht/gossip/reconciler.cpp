@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kCallTimeout = 4s;
 constexpr size_t kBulkFacts = 256;
+constexpr size_t kMostHeldBack = 4096;
 constexpr size_t kMaxSlicesPerFetch = 256;
 constexpr size_t kMaxHashesPerFetch = 2048;
 // A reply takes no further slice once it is this long.
@@ -88,12 +89,13 @@ Task<bool> Reconciler::pull_topic(transport::Contact source, uint32_t topic, uin
       if (merged > 0 && allowance != 0) {
         co_await Sleep(clock_, kRestForEachFact * merged);
       }
-      const size_t before = shelf.count;
-      merged = facts_.merge(take_facts(facts, kFactsBetweenRests), source.incarnation);
-      gained += std::max(shelf.count, before) - before;
+      const size_t before = shelf.count + facts_.held_back();
+      merged = facts_.hear(take_facts(facts, kFactsBetweenRests), {source});
+      gained += std::max(shelf.count + facts_.held_back(), before) - before;
       shelf.in_bulk |= gained > std::max(kBulkFacts, shelf.count / 2);
     }
     next += reply->slices_done();
+    co_await wait_until_held_back(next < slices.size() ? kMostHeldBack : gained > 0 ? 0 : SIZE_MAX);
     count = std::min(kMaxSlicesPerFetch, size_t{2} * reply->slices_done());
     if (allowance != 0) {
       const size_t bytes = facts_.is_filling(topic) ? 0 : request.ByteSizeLong() + reply->facts().size();
@@ -103,6 +105,12 @@ Task<bool> Reconciler::pull_topic(transport::Contact source, uint32_t topic, uin
     }
   }
   co_return true;
+}
+
+Task<> Reconciler::wait_until_held_back(size_t most) {
+  for (Duration pause = 1ms; facts_.held_back() > most && pause < kCallTimeout / 2; pause *= 2) {
+    co_await Sleep(clock_, pause);
+  }
 }
 
 wire::Fetched Reconciler::answer(wire::Fetch& request) {

@@ -19,6 +19,8 @@ class Reconciler {
 
  private:
   Task<bool> pull_topic(transport::Contact source, uint32_t topic, uint32_t allowance);
+  // For a few seconds at most.
+  Task<> wait_until_held_back(size_t most);
   wire::Fetched answer(wire::Fetch& request);
 
   Clock& clock_;

@@ -48,7 +48,7 @@ Task<bool> confirm(Context& context, Replicas& replicas, Config config) {
                                           return has_majority();
                                         });
   for (const wire::LearnReply& reply : replies) {
-    replicas.adopt(reply.newer());
+    co_await replicas.settle(from_wire(reply.peer()).contact(), reply.newer());
   }
   co_return has_majority();
 }

@@ -70,8 +70,8 @@ wire::RollCallReply RollCall::answer(const wire::RollCall& call) const {
   return reply;
 }
 
-void RollCall::take_up(const Config& config) {
-  replicas_.adopt(config);
+Task<> RollCall::take_up(transport::Contact from, Config config) {
+  co_await replicas_.settle(from, config);
   if (Replica* replica = replicas_.at(config); replica != nullptr && !replica->binds(context_.self)) {
     replica->consent();
   }
@@ -89,13 +89,13 @@ Task<std::optional<PeerId>> RollCall::recall_from(transport::Contact contact, co
   while (const auto reply =
              co_await context_.rpc.ask<wire::RollCallReply>(contact, method::kRollCall, call, kTimeout)) {
     for (const wire::Config& named : reply->binding().configs()) {
-      take_up(from_wire(named));
+      co_await take_up(contact, from_wire(named));
     }
     for (const wire::Config& small : reply->small().configs()) {
       const Config config = from_wire(small);
       if (!context_.options.client_only &&
           std::ranges::none_of(*handed_over, [&](Range range) { return range.overlaps(config.range); })) {
-        take_up(config);
+        co_await take_up(contact, config);
       }
     }
     const PeerInfo answering = from_wire(reply->peer());

@@ -22,7 +22,7 @@ class RollCall {
 
  private:
   wire::RollCallReply answer(const wire::RollCall& call) const;
-  void take_up(const Config& config);
+  Task<> take_up(transport::Contact from, Config config);
   // Returns who answered, if one run gave all the pages.
   Task<std::optional<PeerId>> recall_from(transport::Contact contact, const std::set<Range>* handed_over);
 

@@ -42,7 +42,8 @@ Time Situation::due(const Tries& tries) const {
 
 bool Situation::has_own_business() const {
   const Member* me = replica.me();
-  if (me == nullptr || is_leaving || replica.damaged() || replica.unfit() || replica.is_short_of_tickets()) {
+  if (me == nullptr || is_leaving || replica.damaged() || replica.unfit() || replica.is_short_of_tickets() ||
+      replica.must_outbid()) {
     return true;
   }
   // A peer whose disk saves nothing is missing from a majority, so it gives its seats to others.

@@ -63,11 +63,14 @@ bool Survey::finds_dead(const Config& config, size_t holder) const {
 }
 
 Surveyor::Surveyor(Context& context, Replicas& replicas) : context_(context), replicas_(replicas) {
-  context_.rpc.serve(method::kSurvey, [this](const transport::Request& request) {
-    if (wire::Config config; config.ParseFromString(request.body)) {
-      request.reply(answer(from_wire(config)).SerializeAsString());
-    }
-  });
+  context_.rpc.answer<wire::Config>(
+      method::kSurvey, tasks_,
+      [this](transport::Contact from, const wire::Config& config) { return take_survey(from, from_wire(config)); });
+}
+
+Task<wire::SurveyReply> Surveyor::take_survey(transport::Contact from, Config config) {
+  co_await replicas_.settle(from, config);
+  co_return answer(config);
 }
 
 wire::SurveyReply Surveyor::answer(const Config& config) {
@@ -82,7 +85,6 @@ wire::SurveyReply Surveyor::answer(const Config& config) {
       *reply.add_remembered() = to_wire(peer);
     }
   }
-  replicas_.adopt(config);
   const Replica* replica = replicas_.at(config);
   if (replica == nullptr) {
     replicas_.answer_mismatch(config.range, config.epoch, *reply.mutable_newer());
@@ -143,7 +145,7 @@ Task<> Surveyor::ask_holders(Config config, std::vector<PeerInfo> holders) {
   for (const wire::SurveyReply& reply : co_await gather<wire::SurveyReply>(
            context_, replicas_.contacts(holders), method::kSurvey, to_wire(config).SerializeAsString(),
            context_.neighbours.stretch(kSurveyTimeout), knows_more)) {
-    replicas_.adopt(reply.newer());
+    replicas_.hear(reply.peer(), reply.newer());
   }
   sought_[{config.range, config.epoch}] = true;
 }
@@ -197,7 +199,7 @@ Task<Survey> Surveyor::survey(Config config, std::optional<Duration> grace) {
       context_.neighbours.stretch(kSurveyTimeout), is_enough, grace);
   for (const wire::SurveyReply& reply : replies) {
     context_.network_clock.hear(from_wire(reply.peer()).contact(), reply.network_clock());
-    replicas_.adopt(reply.newer());
+    replicas_.hear(reply.peer(), reply.newer());
   }
   if (replicas_.at(config) != nullptr) {
     replicas_.lineage().note_survey(config, survey.answered(), began);

@@ -43,6 +43,7 @@ class Surveyor {
   void stop_allowing_one_machine();
 
  private:
+  Task<wire::SurveyReply> take_survey(transport::Contact from, Config config);
   wire::SurveyReply answer(const Config& config);
   // Whether the routes show a later epoch, whose holders have yet to be asked for it. A former member may have lost
   // what it knew of the range long ago, and nothing else would tell it again.

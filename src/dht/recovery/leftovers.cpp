@@ -68,7 +68,7 @@ Task<> Leftovers::drop_if_others_have_data(Config config) {
   const std::vector<wire::SurveyReply> replies = co_await gather<wire::SurveyReply>(
       context_, replicas_.contacts(asked), method::kSurvey, to_wire(config).SerializeAsString(), kTimeout, is_enough);
   for (const wire::SurveyReply& reply : replies) {
-    replicas_.adopt(reply.newer());
+    co_await replicas_.settle(from_wire(reply.peer()).contact(), reply.newer());
   }
   if (Replica* replica = replicas_.at(config); replica != nullptr && is_enough(replies)) {
     replicas_.drop_leftover(*replica);

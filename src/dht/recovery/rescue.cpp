@@ -122,7 +122,7 @@ bool Rescue::agree_to_help(const wire::Rescue& asked, transport::Contact holder)
     return false;
   }
   const Config config = from_wire(asked.config());
-  replicas_.adopt(config);
+  replicas_.hear(holder, config);
   Replica* replica = replicas_.at(config);
   if (replica == nullptr || replica->holds()) {
     return false;

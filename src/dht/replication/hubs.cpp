@@ -9,6 +9,8 @@
 #include "dht/directory/route_table.h"
 #include "dht/entry_wire.h"
 #include "dht/flow/patience.h"
+#include "dht/replication/checksums.h"
+#include "runtime/hash.h"
 
 namespace mosaic::dht {
 namespace {
@@ -232,6 +234,7 @@ Task<WriteResult> Hubs::write_share(size_t zone, Batch batch, WriteOptions optio
     }
     wire::HubWrite request;
     request.set_entries(to_wire(batch));
+    request.set_checksums(checksums_of(batch));
     const std::optional<transport::Reply> reply =
         co_await ask(*hub, zone, std::exchange(request, {}).SerializeAsString(), options.deadline);
     if (!reply || !outcome.ParseFromString(reply->body)) {
@@ -243,6 +246,9 @@ Task<WriteResult> Hubs::write_share(size_t zone, Batch batch, WriteOptions optio
     }
   }
   Batch rest = Writer::unsaved_of(batch, outcome);
+  if (hash64(rest.bytes()) != outcome.hash_of_unsaved()) {
+    rest = std::move(batch);
+  }
   ++(rest.empty() ? counters_.shares_saved : counters_.shares_unsaved);
   co_return co_await writer_.write(std::move(rest), std::move(options), {.haste = Haste::crowded});
 }
@@ -252,19 +258,21 @@ Task<wire::WriteReply::Outcome> Hubs::take(wire::HubWrite request) {
   const std::optional<Batch> batch = batch_from_wire(request.entries());
   const uint64_t upload = admission_.upload_limit();
   const size_t room = upload == 0 ? kMaxBytesHeld : std::min(kMaxBytesHeld, upload / kCollectionsInASecond);
-  if (!batch || batch->empty() || bytes_held_ + batch->bytes().size() > room) {
+  if (!batch || batch->empty() || batch->bytes().size() > kLargestShareBytes ||
+      bytes_held_ + batch->bytes().size() > room) {
     co_return outcome;
   }
+  const Batch checked = with_checksums(*batch, request.checksums());
   if (!open_) {
     open_ = std::make_shared<Collection>(Schedule(context_), context_.now());
   }
   const std::shared_ptr<Collection> collection = open_;
   const auto sender = std::make_shared<Sender>(Promise<>(context_.clock()));
-  bytes_held_ += batch->bytes().size();
+  bytes_held_ += checked.bytes().size();
   ++collection->shares;
   collection->last_arrival = context_.now() - collection->began;
   collection->sum_of_arrivals += collection->last_arrival;
-  collection->entries.add(*batch);
+  collection->entries.add(checked);
   for (const Entry& entry : *batch) {
     collection->keys[entry.key].senders.push_back(sender);
     ++sender->entries_left;
@@ -281,6 +289,7 @@ Task<wire::WriteReply::Outcome> Hubs::take(wire::HubWrite request) {
       outcome.add_unsaved_keys(static_cast<uint64_t>(entry.key));
     }
   }
+  outcome.set_hash_of_unsaved(hash64(Writer::unsaved_of(*batch, outcome).bytes()));
   co_return outcome;
 }
 
@@ -311,8 +320,9 @@ Task<> Hubs::pass_on(std::shared_ptr<Collection> collection) {
   Patience patience(context_.clock(), is_awaited, [&over] { over.set(); });
   patience.set(collection->began, schedule.limit);
   TaskScope writing;
-  writing.spawn(
-      then_set(writer_.write(std::move(collection->entries), {}, {.haste = haste, .on_answer = on_answer}), over));
+  writing.spawn(then_set(writer_.write(std::move(collection->entries), {},
+                                       {.haste = haste, .on_answer = on_answer, .has_checksums = true}),
+                         over));
   co_await over.future();
   for (auto& [key, under] : collection->keys) {
     if (under.answered < under.senders.size()) {

@@ -5,6 +5,7 @@
 
 #include "dht/common_wire.h"
 #include "dht/entry_wire.h"
+#include "dht/replication/checksums.h"
 
 namespace mosaic::dht {
 namespace {
@@ -22,6 +23,15 @@ Haste haste_of(const wire::WriteRequest& request) {
     return Haste::patient;
   }
   return request.crowded() ? Haste::crowded : Haste::prompt;
+}
+
+// Nothing if they are damaged. Only a guest's part can have none.
+std::optional<Batch> entries_of(const wire::WriteRequest::Part& part) {
+  if (!part.entries().empty() || part.from_guest()) {
+    return batch_from_wire(part.entries());
+  }
+  const std::optional<Batch> checked = batch_from_wire(part.entries_with_checksums());
+  return checked && !checked->empty() ? without_checksums(*checked) : std::nullopt;
 }
 
 std::optional<std::string> first_reason_against(const Entry& entry, const std::vector<WriteGuard>& guards) {
@@ -51,13 +61,12 @@ Replicator::Replicator(Context& context, Replicas& replicas, Detours& detours)
     : context_(context), replicas_(replicas), detours_(detours), pace_(context), flush_timer_(context.clock()) {
   transport::Rpc& rpc = context_.rpc;
   for (const transport::Method write : {method::kWrite, method::kBackgroundWrite}) {
-    rpc.answer<wire::WriteRequest>(write, tasks_,
-                                   [this, write](transport::Contact /*from*/, wire::WriteRequest request) {
-                                     return take_write(std::move(request), write.id == method::kBackgroundWrite.id);
-                                   });
+    rpc.answer<wire::WriteRequest>(write, tasks_, [this, write](transport::Contact from, wire::WriteRequest request) {
+      return take_write(from, std::move(request), write.id == method::kBackgroundWrite.id);
+    });
   }
-  rpc.answer<wire::Forward>(method::kForward, tasks_, [this](transport::Contact /*from*/, wire::Forward forward) {
-    return take_forward(std::move(forward));
+  rpc.answer<wire::Forward>(method::kForward, tasks_, [this](transport::Contact from, wire::Forward forward) {
+    return take_forward(from, std::move(forward));
   });
 }
 
@@ -117,7 +126,12 @@ std::map<Key, Batch> Replicator::admit(const Batch& batch, const wire::WriteRequ
   return by_range;
 }
 
-Task<wire::WriteReply> Replicator::take_write(wire::WriteRequest request, bool background) {
+bool Replicator::may_pass(transport::Contact from, const wire::WriteRequest::Part& part, const Batch& batch) const {
+  return !part.past_guards() || part.wants_version() || from.incarnation == context_.self.incarnation ||
+         is_self_evident_(batch);
+}
+
+Task<wire::WriteReply> Replicator::take_write(transport::Contact from, wire::WriteRequest request, bool background) {
   struct Saving {
     wire::WriteReply::Outcome* outcome;
     Batch entries;
@@ -128,7 +142,7 @@ Task<wire::WriteReply> Replicator::take_write(wire::WriteRequest request, bool b
   size_t reason_bytes = 0;
   for (wire::WriteRequest::Part& part : *request.mutable_parts()) {
     wire::WriteReply::Outcome* outcome = reply.add_outcomes();
-    if (const std::optional<Batch> batch = batch_from_wire(part.entries())) {
+    if (const std::optional<Batch> batch = entries_of(part); batch && may_pass(from, part, *batch)) {
       for (auto& [first, entries] : admit(*batch, part, background, *outcome, reason_bytes)) {
         Replica& replica = *replicas_.containing(first);
         const bool may_come_again = part.only_in_epoch() != 0;
@@ -257,7 +271,7 @@ void Replicator::epoch_changed(Range range) {
   }
 }
 
-Task<wire::ForwardReply> Replicator::take_forward(wire::Forward forward) {
+Task<wire::ForwardReply> Replicator::take_forward(transport::Contact from, wire::Forward forward) {
   wire::ForwardReply reply;
   const size_t trial_bytes = forward.trial() ? forward.ByteSizeLong() : 0;
   if (forward.trial()) {
@@ -272,7 +286,8 @@ Task<wire::ForwardReply> Replicator::take_forward(wire::Forward forward) {
     }
     const std::optional<Batch> batch = batch_from_wire(part.entries());
     const bool is_meant = forward.trial() ? replica->place() && replica->me()->suspended : replica->holds();
-    const bool stored = is_meant && batch && apply(*replica, *batch);
+    // A go-between is a member too.
+    const bool stored = is_meant && replicas_.is_member(from, replica->config()) && batch && apply(*replica, *batch);
     if (stored) {
       replica->note_batch(part.at().epoch(), *batch, context_.now());
     }
@@ -384,7 +399,7 @@ Task<> Replicator::pass_on(Message message) {
   wire::ForwardReply answered;
   const bool understood =
       reply && answered.ParseFromString(reply->body) && std::cmp_equal(answered.verdicts_size(), rounds.size());
-  replicas_.adopt(answered.newer());
+  replicas_.hear(holder.contact(), answered.newer());
   if (understood) {
     holder_room_.note(holder.incarnation, answered.bytes_until_full());
   }

@@ -24,6 +24,9 @@ class Replicator {
   // See the methods of Dht with these names.
   void add_write_guard(WriteGuard guard) { guards_.push_back(std::move(guard)); }
   void add_foreground_write_guard(WriteGuard guard) { foreground_guards_.push_back(std::move(guard)); }
+  void let_past_guards(std::function<bool(const Batch&)> is_self_evident) {
+    is_self_evident_ = std::move(is_self_evident);
+  }
   void set_guest_guard(GuestGuard guard) { guest_guard_ = std::move(guard); }
   void set_write_reporter(WriteReporter reporter) { reporter_ = std::move(reporter); }
   Future<bool> write_as_first_holder(Replica& replica, const Batch& batch, Haste haste = Haste::prompt,
@@ -51,14 +54,15 @@ class Replicator {
     size_t bytes = 0;
   };
 
-  Task<wire::WriteReply> take_write(wire::WriteRequest request, bool background);
+  bool may_pass(transport::Contact from, const wire::WriteRequest::Part& part, const Batch& batch) const;
+  Task<wire::WriteReply> take_write(transport::Contact from, wire::WriteRequest request, bool background);
   // Sorts the entries that this peer may store by range, and explains the rest in `outcome`. `reason_bytes` counts
   // the reply's reasons. Once it has no room for more, a refused key is only called unsaved, and comes again.
   std::map<Key, Batch> admit(const Batch& batch, const wire::WriteRequest::Part& part, bool background,
                              wire::WriteReply::Outcome& outcome, size_t& reason_bytes);
   // Turns them into unsaved keys, unless the voters stand by this peer.
   Task<> confirm_refusals(wire::WriteReply::Outcome* outcome);
-  Task<wire::ForwardReply> take_forward(wire::Forward forward);
+  Task<wire::ForwardReply> take_forward(transport::Contact from, wire::Forward forward);
   Receipts receipts_for(const Batch& batch, bool may_come_again) const;
   bool apply(Replica& replica, const Batch& batch);
 
@@ -75,6 +79,7 @@ class Replicator {
   std::vector<WriteGuard> guards_;
   std::vector<WriteGuard> foreground_guards_;
   GuestGuard guest_guard_;
+  std::function<bool(const Batch&)> is_self_evident_ = [](const Batch& /*batch*/) { return true; };
   WriteReporter reporter_;
   // Only those that are bound to an epoch, since no other first holder can get them.
   TakenWrites taken_;

@@ -269,7 +269,8 @@ Task<bool> Writer::send(std::vector<Parcel> parcels, bool background) {
   for (const Parcel& parcel : parcels) {
     const std::shared_ptr<const Job> job = parcel.job.lock();
     wire::WriteRequest::Part& part = *request.add_parts();
-    part.set_entries(to_wire(parcel.batch));
+    *(job->extras.has_checksums ? part.mutable_entries_with_checksums() : part.mutable_entries()) =
+        to_wire(parcel.batch);
     part.set_only_in_epoch(job->options.only_in_epoch.value_or(0));
     part.set_past_guards(job->options.past_guards);
     part.set_confirms_refusals(job->options.confirms_refusals);

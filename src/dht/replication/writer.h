@@ -23,6 +23,8 @@ class Writer {
     std::optional<Haste> haste;
     // Runs once for each entry that is saved or refused before the write ends.
     std::function<void(Key key, bool is_saved)> on_answer;
+    // See checksums.h.
+    bool has_checksums = false;
   };
 
   Writer(Context& context, Detours& detours)

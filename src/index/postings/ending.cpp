@@ -5,8 +5,6 @@
 namespace mosaic::index {
 namespace {
 
-constexpr char kRivalKind = 'y';
-
 std::vector<Word> words_with_ending(storage::DiskStore& store, bool retired) {
   std::vector<Word> words;
   const dht::Range ring;

@@ -10,6 +10,9 @@
 
 namespace mosaic::index {
 
+// Of the entries that `as_rival_entry` makes.
+inline constexpr char kRivalKind = 'y';
+
 enum class Phase : uint8_t {
   // Stored, but perhaps not at every holder, so a later first holder may yet choose another plan.
   proposed,

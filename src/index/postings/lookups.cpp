@@ -100,8 +100,8 @@ void Lookups::on_read(uint64_t tag, std::optional<std::string_view> answer) {
   storage::Nearest nearest;
   Redirect redirect;
   if (answer && parse_answer(*answer, nearest, redirect)) {
-    for (Plan& retirement : redirect.retirements) {
-      vocabulary_.learn(std::move(retirement));
+    for (const Plan& retirement : redirect.retirements) {
+      vocabulary_.hear(retirement);
     }
     if (!redirect.successors.empty() && !redirect.keeps_list) {
       // The postings may have been handed over since the search began.

@@ -136,7 +136,7 @@ Task<bool> PostingWriter::offer_in_turn(std::vector<Plan>& waiting, Time deadlin
 std::vector<Plan> PostingWriter::stale_plans() const {
   std::vector<Plan> stale;
   for (const auto& [word, frozen] : frozen_) {
-    if (ending_of(word) == nullptr) {
+    if (ending_of(word) == nullptr && !frozen.has_retired) {
       stale.push_back(frozen.plan);
     }
   }
@@ -151,7 +151,7 @@ Word PostingWriter::word_for(const RoutedPosting& routed, dht::Batch& for_frozen
     if (frozen == nullptr) {
       break;
     }
-    if (!routed.posting.value) {
+    if (!routed.posting.value && !frozen_.at(word).has_retired) {
       routed.posting.add_to(for_frozen, word);
     }
     word = vocabulary_.known().word_for(routed.code, image, way.step_to(frozen->successor_for(routed.code, image)));
@@ -178,12 +178,16 @@ Task<bool> PostingWriter::heed(std::vector<dht::Refusal> refusals, dht::WriteOpt
   bool undecided = false;
   for (const dht::Refusal& refusal : refusals) {
     std::optional<Ending> ending = Ending::parse(refusal.reason);
-    if (!ending || ending->phase == Phase::proposed) {
+    if (!ending || ending->phase == Phase::proposed || ending->plan.word() != refusal.key) {
       undecided = true;
-    } else if (ending->phase == Phase::frozen) {
-      frozen_.insert_or_assign(refusal.key, Frozen{std::move(ending->plan), runtime_.clock.now() + kFrozenPlanTrust});
-    } else {
-      vocabulary_.learn(std::move(ending->plan));
+      continue;
+    }
+    if (ending->phase == Phase::retired) {
+      vocabulary_.hear(ending->plan);
+    }
+    if (!vocabulary_.known().knows(ending->plan)) {
+      frozen_.insert_or_assign(refusal.key, Frozen{std::move(ending->plan), runtime_.clock.now() + kFrozenPlanTrust,
+                                                   ending->phase == Phase::retired});
     }
   }
   if (undecided) {

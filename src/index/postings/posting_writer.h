@@ -38,6 +38,8 @@ class PostingWriter {
     // Only the word's holders store the plan, and `recover` may rebuild the word without it. Lookups then no longer
     // go on to the successors, so writes may skip the word only while its holders' answer is fresh.
     Time trusted_until;
+    // So its first holder says, and no other peer yet.
+    bool has_retired = false;
   };
 
   // Takes plans from `waiting`, which several of these may share, until each one's word is ending.

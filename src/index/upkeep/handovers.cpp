@@ -10,6 +10,7 @@
 #include "dht/era.h"
 #include "index/index.pb.h"
 #include "index/services.h"
+#include "runtime/hash.h"
 
 namespace mosaic::index {
 namespace {
@@ -46,9 +47,30 @@ Handovers::Handovers(Runtime& runtime, dht::Dht& dht, storage::DiskStore& store,
       is_mending_(is_mending),
       postings_per_second_(postings_per_second) {
   dht_.add_write_guard([this](const dht::Entry& entry) { return guard(entry); });
+  vocabulary_.second_as_holder(std::bind_front(&Handovers::seconds, this));
+}
+
+bool Handovers::seconds(Word word, uint64_t plan, Address teller) {
+  if (!dht_.is_current(word)) {
+    return false;
+  }
+  // One peer may be all that is left of those who knew.
+  if (may_have_retired_apart(word)) {
+    return true;
+  }
+  // The first holder tells of a retirement before the others have stored that it is over.
+  const std::optional<Ending> stored = stored_ending(store_, word);
+  const std::vector<dht::PeerInfo> holders = dht_.directory().route(word).value_or(dht::Route()).holders;
+  return stored && hash64(stored->plan.bytes()) == plan &&
+         (stored->phase == Phase::retired || std::ranges::count(holders, teller, &dht::PeerInfo::address) > 0);
 }
 
 std::optional<std::string> Handovers::guard(const dht::Entry& entry) {
+  // Every holder would learn it.
+  if (entry.name.starts_with(kRivalKind) && !may_have_retired_apart(entry.key)) {
+    const std::optional<Plan> rival = Plan::parse(entry.value);
+    return rival && vocabulary_.known().knows(*rival) ? std::nullopt : std::optional<std::string>("");
+  }
   const bool is_proposal = entry.name == storage::kEndingName;
   if (!is_proposal && !entry.name.starts_with(storage::kPostingKind)) {
     return std::nullopt;
@@ -314,7 +336,8 @@ void Handovers::review() {
   for (const Word word : retired_words(store_)) {
     if (retirements_read_.insert(word).second || vocabulary_.known().retirement_of(word) == nullptr) {
       if (std::optional<Ending> ending = stored_ending(store_, word)) {
-        vocabulary_.learn(std::move(ending->plan));
+        // The entry is only one first holder's word.
+        may_have_retired_apart(word) ? vocabulary_.learn(std::move(ending->plan)) : vocabulary_.hear(ending->plan);
       }
     }
   }

@@ -37,6 +37,8 @@ class Handovers {
   uint64_t postings_copied() const { return postings_copied_; }
 
  private:
+  // See SharedVocabulary::HoldersWord.
+  bool seconds(Word word, uint64_t plan, Address teller);
   struct Chunk {
     std::vector<RoutedPosting> postings;
     // The newest go on too, because a delayed write or another handover may yet bring their postings to a successor.

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "index/vocabulary/vocabulary_file.h"
+#include "runtime/hash.h"
 
 namespace mosaic::index {
 namespace {
@@ -81,6 +82,24 @@ void SharedVocabulary::merge(std::string_view fact) {
   if (std::optional<Plan> retirement = Plan::parse(fact)) {
     learn(std::move(*retirement));
   }
+}
+
+std::optional<dht::Surprise> SharedVocabulary::surprise_in(std::string_view fact) const {
+  const std::optional<Plan> plan = Plan::parse(fact);
+  if (!plan || vocabulary_.knows(*plan)) {
+    return std::nullopt;
+  }
+  return dht::Surprise{plan->word(), std::string(bytes_of(plan->word())).append(bytes_of(hash64(fact)))};
+}
+
+dht::Stance SharedVocabulary::stance_on(std::string_view gist, Address teller) const {
+  ByteReader reader(gist);
+  const auto word = reader.read<Word>();
+  const auto hash = reader.read<uint64_t>();
+  const auto is_it = [hash](const Plan* plan) { return hash64(plan->bytes()) == hash; };
+  return std::ranges::any_of(vocabulary_.plans_of(word), is_it) || (seconds_ && seconds_(word, hash, teller))
+             ? dht::Stance::confirms
+             : dht::Stance::denies;
 }
 
 std::set<Word> SharedVocabulary::retired_between(Word first, Word last) const {

@@ -24,6 +24,11 @@ class SharedVocabulary final : private dht::Topic {
   Lender<Vocabulary>::Loan lend() const { return lender_.lend(); }
   // REQUIRES: the plan's handover has finished.
   void learn(Plan retirement);
+  // For another peer's word that it has. It is learned once a second peer says so too.
+  void hear(const Plan& retirement) { gossip_.hear(dht::TopicId::vocabulary, retirement.bytes()); }
+  // Whether this peer, as a holder of the word, seconds that teller's plan with this hash.
+  using HoldersWord = std::function<bool(Word word, uint64_t plan, Address teller)>;
+  void second_as_holder(HoldersWord seconds) { seconds_ = std::move(seconds); }
   // From now on, `handler` is told each word to which a newly learned retirement leads.
   void on_heir(std::function<void(Word)> handler) { on_heir_ = std::move(handler); }
   std::set<Word> retired_between(Word first, Word last) const;
@@ -31,6 +36,8 @@ class SharedVocabulary final : private dht::Topic {
  private:
   void merge(std::string_view fact) override;
   void scan(dht::Range places, const Visitor& visit) const override;
+  std::optional<dht::Surprise> surprise_in(std::string_view fact) const override;
+  dht::Stance stance_on(std::string_view gist, Address teller) const override;
   void tell_heirs_of(const Plan& retirement) const;
   void leave_centres_to_file();
 
@@ -38,6 +45,7 @@ class SharedVocabulary final : private dht::Topic {
   dht::Gossip& gossip_;
   Vocabulary vocabulary_;
   std::function<void(Word)> on_heir_;
+  HoldersWord seconds_;
   // The retired words by their first byte, so that a scan of a few places need not pass over them all.
   std::array<std::vector<Word>, 256> retired_;
   // Recall it to change the vocabulary.

@@ -160,8 +160,7 @@ Task<wire::ExportReply> BackupReader::serve(Request request) {
     // Too few survivors can save no removal, and must still be able to copy what they have.
     const bool awaits_removals = marks_.lacks(RepairStep::removals, key) && dht_.holder_count(key) >= dht::kMinCopies;
     // A record that is owed to any range may belong in this shard.
-    const bool awaits_entries =
-        marks_.lacks(RepairStep::catalogue, key) || !dht_.directory().peers().owing_records().empty();
+    const bool awaits_entries = marks_.lacks(RepairStep::catalogue, key) || dht_.directory().awaits_records();
     // A page may run to the end of the range.
     const std::optional<dht::Holding> held = dht_.holding(key);
     return held && dht_.is_current(key) && !marks_.awaits_hand_in(held->range) && !awaits_removals &&

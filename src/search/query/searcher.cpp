@@ -150,7 +150,7 @@ Task<Outcome<SearchAnswer>> Searcher::search(Query query) {
 
 Task<Outcome<SearchAnswer>> Searcher::search_all(const Query* query, Attempt* attempt, dht::Ticket ticket) {
   // Records that have yet to be handed in stand for one candidate that was never seen.
-  const bool may_lack_records = !directory_.peers().owing_records().empty();
+  const bool may_lack_records = directory_.awaits_records();
   std::vector<Task<Outcome<SearchAnswer>>> searches;
   std::span<const vision::View> views;
   bool lacks_views = false;
@@ -193,7 +193,7 @@ Task<Outcome<SearchAnswer>> Searcher::search_all(const Query* query, Attempt* at
     add_view(views[i], std::move(seen), *answer);
   }
   keep_best(answer->results, query->options);
-  if (lacks_views || may_lack_records || !directory_.peers().owing_records().empty()) {
+  if (lacks_views || may_lack_records || directory_.awaits_records()) {
     ++answer->unverified;
   }
   co_await show_all_publishers(&*answer, &query->options, attempt->deadline);

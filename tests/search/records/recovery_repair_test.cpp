@@ -55,12 +55,21 @@ class AfterRecovery : public testing::TestWithParam<uint64_t> {
 
   bool survives(dht::Key key) { return strangers_to(key) != strangers_to(doomed.first); }
 
+  // Also if one of the doomed holders is replaced first, in all its ranges.
+  bool is_sure_to_survive(dht::Key key) {
+    const std::vector<size_t> spared = strangers_to(doomed.first);
+    return std::ranges::count_if(network.holders_of({key}),
+                                 [&](size_t one) { return std::ranges::count(spared, one) > 0; }) >= 2;
+  }
+
   // Images whose records and catalogue entries lie in the doomed range, or else outlive it.
   std::vector<uint32_t> publish(bool records_doomed, bool entries_doomed, size_t count = 8) {
     const auto fits = [&](dht::Key key, bool is_doomed) { return is_doomed ? doomed.contains(key) : survives(key); };
     std::vector<uint32_t> numbers;
     for (; numbers.size() < count; ++next_number) {
-      if (fits(shard_of(next_number), entries_doomed) && fits(id_of(made_up_image(next_number)).key, records_doomed)) {
+      const dht::Key shard = shard_of(next_number);
+      if (fits(shard, entries_doomed) && fits(id_of(made_up_image(next_number)).key, records_doomed) &&
+          (entries_doomed || !records_doomed || is_sure_to_survive(shard))) {
         EXPECT_TRUE(network.publish(kOurs, made_up_image(next_number), {.name = name_of(next_number), .title = "old"}));
         numbers.push_back(next_number);
       }
@@ -259,7 +268,7 @@ TEST_P(AfterRecovery, AnOldCopyNeverShowsAnImageThatWasRemovedUnderALaterName) {
   doomed = range_apart_from_postings();
   const uint32_t number = publish(true, true, 1).front();
   const ImageId id = id_of(made_up_image(number));
-  while (!survives(shard_of(next_number))) {
+  while (!is_sure_to_survive(shard_of(next_number))) {
     ++next_number;
   }
   set_back([&] {
@@ -593,7 +602,10 @@ TEST_P(AfterRecovery, AListingWhoseRecordSurvivesOnlyInPartIsLost) {
     return true;
   });
   lose_doomed_range();
-  world.run(node().dht().write(before_the_summary, {.past_guards = true}));
+  const auto leads = [&](size_t peer) { return network.node(peer).dht().leads(id.key).has_value(); };
+  ASSERT_TRUE(world.run_until([&] { return std::ranges::any_of(survivors, leads); }));
+  world.run(
+      network.node(*std::ranges::find_if(survivors, leads)).dht().write(before_the_summary, {.past_guards = true}));
   world.run_for(kRepairTime);
   ASSERT_FALSE(is_live(number));
   EXPECT_EQ(listed_as_lost(), names_of({number}));

@@ -15,10 +15,14 @@ Task<> tell(transport::Rpc* rpc, Address to, transport::Method method, std::stri
   co_await rpc->call({to}, method, std::move(body), {.timeout = 5s});
 }
 
+ClusterOptions with_peers(ClusterOptions options, size_t peers) {
+  options.peers = peers;
+  return options;
+}
+
 }  // namespace
 
-OneLiar::OneLiar(uint64_t seed)
-    : simulation(seed, {.peers = static_cast<size_t>(GetParam())}, std::getenv("MOSAIC_VERBOSE") != nullptr) {
+OneLiar::OneLiar(ClusterOptions options) : simulation(1, with_peers(std::move(options), GetParam())) {
   simulation.require_settling();
   while (simulation.images.size() < kImages) {
     simulation.world.run(simulation.users.publish(cluster.peer(0), simulation.users.new_image()));
@@ -55,17 +59,17 @@ void OneLiar::tamper(Edit edit) {
   });
 }
 
-void OneLiar::tell_all(transport::Method method, const std::string& body) {
+void OneLiar::tell_all(Peer& teller, transport::Method method, const std::string& body) {
   for (const Peer* peer : honest()) {
-    liar.requests.spawn(tell(&liar.node->rpc(), peer->host.address(), method, body));
+    teller.requests.spawn(tell(&teller.node->rpc(), peer->host.address(), method, body));
   }
 }
 
-void OneLiar::spread(dht::TopicId topic, const std::string& fact) {
+void OneLiar::spread(Peer& teller, dht::TopicId topic, const std::string& fact) {
   dht::wire::News news;
   news.set_link(dht::wire::News::VISIT);
   pack_fact(*news.mutable_facts(), topic, fact);
-  tell_all(dht::kNewsMethod, news.SerializeAsString());
+  tell_all(teller, dht::kNewsMethod, news.SerializeAsString());
 }
 
 bool OneLiar::has_seat(dht::Key key) {
@@ -104,6 +108,14 @@ double OneLiar::serve_for(Duration length) {
   }
   EXPECT_EQ(simulation.checker.violation(), std::nullopt);
   return complete / static_cast<double>(answers.size());
+}
+
+std::set<Address> OneLiar::named() {
+  std::set<Address> named;
+  for (Peer* peer : honest()) {
+    std::ranges::copy(peer->node->dht().directory().false_words().repeaters(), std::inserter(named, named.end()));
+  }
+  return named;
 }
 
 void OneLiar::expect_no_lasting_harm() {

@@ -15,15 +15,16 @@ class OneLiar : public ::testing::TestWithParam<int> {
   // May change the frame, and what follows it.
   using Edit = std::function<void(transport::Frame& frame, std::string& rest)>;
 
-  explicit OneLiar(uint64_t seed = 1);
+  explicit OneLiar(ClusterOptions options = {});
 
   std::vector<Peer*> honest();
   // Applies to each of the liar's datagrams from now on, before it is sealed.
   void tamper(Edit edit);
-  // From the liar to each other peer.
-  void tell_all(transport::Method method, const std::string& body);
+  // To each honest peer.
+  void tell_all(transport::Method method, const std::string& body) { tell_all(liar, method, body); }
+  void tell_all(Peer& teller, transport::Method method, const std::string& body);
   // Likewise, as news.
-  void spread(dht::TopicId topic, const std::string& fact);
+  void spread(Peer& teller, dht::TopicId topic, const std::string& fact);
   bool has_seat(dht::Key key);
   // As its first holder knows it.
   dht::RangeStatus range_of(dht::Key key);
@@ -31,6 +32,8 @@ class OneLiar : public ::testing::TestWithParam<int> {
   dht::Key foreign_key();
   // Publishes and searches at honest peers for that long. Returns the share of the answers that were complete.
   double serve_for(Duration length);
+  // By any honest peer's health.
+  std::set<Address> named();
   // Ends the liar for good, and requires a full recovery.
   void expect_no_lasting_harm();
 

@@ -200,13 +200,15 @@ TEST_P(RecordAheadOfItsHandIn, IsMergedAllTheSame) {
     insist(simulation, [&] { return simulation.users.remove(remover, image); });
   }
 
-  // As an old first holder's finisher sends it, with its done mark, once its routes lead to the rebuilt range.
+  // With its done mark, as an old first holder's finisher of 0.6.0 could send it to the rebuilt range.
   dht::Batch record;
   holders.front()->node->store().scan(key, {}, key, [&](const dht::Entry& entry) {
     record.add(entry);
     return true;
   });
-  const dht::WriteResult sent = simulation.world.run(of_word.front()->node->dht().write(record, {.past_guards = true}));
+  const Peers all = cluster.running();
+  Peer& heir = **std::ranges::max_element(all, {}, [key](Peer* peer) { return peer->node->dht().leads(key); });
+  const dht::WriteResult sent = simulation.world.run(heir.node->dht().write(record, {.past_guards = true}));
   ASSERT_EQ(sent.status, dht::WriteResult::Status::saved);
   fork.heal();
   simulation.run_for(10s);

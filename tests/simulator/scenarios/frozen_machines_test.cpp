@@ -217,7 +217,8 @@ TEST(AHandoverAcrossRegions, CostsNoSecondFarClockWhileItsNewsSpreads) {
   simulation.run_for(5s);
   ASSERT_FALSE(knows(asker));
   EXPECT_GE(time_of_lookup(asker) / 1ms, 170);
-  EXPECT_TRUE(knows(asker));
+  // Two holders have to second the redirect.
+  EXPECT_TRUE(simulation.run_until([&] { return knows(asker); }, 350ms));
   EXPECT_LT(time_of_search(asker) / 1ms, 200);
 }
 

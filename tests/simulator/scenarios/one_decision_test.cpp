@@ -13,7 +13,6 @@ class OneDecision : public ::testing::Test {
  protected:
   OneDecision() {
     simulation.require_settling();
-    rpc.check_lineage(&simulation.cluster.peer(0).node->dht().lineage());
     const dht::RangeStatus status = simulation.cluster.peer(0).node->dht().status().ranges.at(0);
     next = {.range = status.range, .epoch = status.epoch + 1};
     for (const dht::PeerInfo& holder : status.serving) {
@@ -21,24 +20,21 @@ class OneDecision : public ::testing::Test {
     }
     next.record_holders();
     // Or the first to be told would tell the others.
-    simulation.world.fabric().set_filter(
-        [this](Address from, Address to, std::string_view) { return from == host.address() || to == host.address(); });
+    simulation.world.fabric().set_filter([](Address, Address, std::string_view) { return false; });
   }
 
-  // Tells one peer that the next epoch has the same members, and this range.
+  // Has one peer decide that the next epoch has the same members, and this range.
   void announce(size_t peer, dht::Range range) {
     dht::Config config = next;
     config.range = range;
     dht::wire::Configs configs;
     *configs.add_configs() = dht::to_wire(config);
-    const transport::Contact contact{.address = simulation.cluster.peer(peer).host.address()};
-    ASSERT_TRUE(simulation.world.run(rpc.ask<dht::wire::Empty>(contact, dht::method::kLearn, configs, 1s)));
+    transport::Rpc& rpc = simulation.cluster.peer(peer).node->rpc();
+    ASSERT_TRUE(simulation.world.run(rpc.ask<dht::wire::Empty>(rpc.self(), dht::method::kLearn, configs, 1s)));
     simulation.replicas.check_ranges(simulation.users.next_moment());
   }
 
   Simulation simulation{1, {.peers = 4}};
-  simulated::Host& host = simulation.world.add_host();
-  transport::Rpc rpc{host.runtime(), Cluster::kSecret, host.address()};
   dht::Config next;
 };
 

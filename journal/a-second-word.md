@@ -1,0 +1,64 @@
+# A second word
+
+Among 60,000 volunteers some have bad memory or a broken build, and every peer believed any holder for good. [The manual](../docs/broken-holders.md) has today's rules, and [an open bug](bugs/what-one-holder-can-still-do.md) what is left.
+
+## What one holder could do
+
+Each lie was first told by a simulated holder, among 16 peers and mostly among 100 too. Those marked * had not been foreseen from reading 0.6.0.
+
+| lie | before | now |
+| --- | --- | --- |
+| an unknown level is open | 99 of 99 peers had to exit | none |
+| the next level is open, while half are old * | 49 had to exit | none |
+| a route with a high epoch, or for the whole ring | 99 misled for good | none |
+| a route a few epochs ahead * | 99 misled | outbid within 20 s |
+| others' words have retired | a complete search missed its image at once | nobody misled, and the liar is named |
+| the network's clock is a year ahead | 99 took it | none |
+| the shared time is near its end, in a frame or a telling * | 99 took it, and it would overflow a minute later | none |
+| a configuration, announced, surveyed or called current in a proposal | strangers answered that a published image is not listed | refused |
+| a write past the guards, or a stranger's forward * | a signed listing erased at all four holders | unsaved |
+| a peer is gone, with the last stamp * | it could never contradict that | refused |
+| "I owe records" | every search `partial` | for 5 minutes |
+| a hub flips a bit in a fifth of its datagrams * | 3 of 3,029 acknowledged postings of other ranges lacked their copies | none |
+
+Grades expire, and a peer states only its own region. We left both alone, and did not try them.
+
+## Who checks a gossiped fact
+
+Every peer learns every route and retirement, at about 16 routes a second.
+
+| option | why not |
+| --- | --- |
+| every peer asks the holders concerned | 60,000 questions at four peers for each fact, and 30,000 facts in an import |
+| only the first hop asks them | Nothing shows which hop is the first. A peer whose table has a flipped bit says that it only passes the fact on. |
+| believe what has come along two links | Peers in a tree have one link. Among the others, four links are too few for a fact to spread from one team. |
+| believe at once, and let those concerned spread a denial | Postings are written under false successors in those seconds, and a wide route has erased every true one. A denial is one peer's word too. |
+| **ask whoever told the teller** | chosen |
+
+By induction no honest peer has a fact that one peer made up, so any honest peer is a witness. The teller's own source is one that surely has it, and is asked only by its partners' partners. Only the first hop asks the holders.
+`tests/models/seconding.pml` breaks without any one of six rules. None of the other options was built.
+
+That would double the gossip's datagrams if all routes were checked. So an ordinary step is believed, and the range outbids a false one. That needs no new kind of fact.
+
+## Wrong guesses
+
+- **"A route that displaces nothing needs no check."** A restarted peer that fills its table from the liar becomes the second witness, and then all believe. So first routes are checked too, by 13 bytes each. Our first cure still believed them at once while the peer knew nobody to ask, and 15 of 15 were misled.
+- **"The clock can follow the second highest reading."** A peer whose clock really is the fastest then dates its copies ahead, and an old copy passed for young. Now one peer can hasten the others by a sixteenth.
+- **"What a holder finds in its own store is first-hand."** It is its first holder's word. One flipped bit in a forwarded retirement left an honest holder with a false plan for good, and the others named it for that.
+- **"The shared time can refuse all large leaps."** One of three peers may have run alone for months, and its vote is needed. A leap only costs a moment, so the rule guards against overflow alone.
+- **A checksum that is made just before sealing** would pass a test of flipped bits and protect nothing. A hub's checksums are made by the writer, and cover the second for which it holds the entries.
+
+## Owed records
+
+Nobody but the debtor can know of them, so there is no second word. Without a recovery they can only come from another lineage, and complete answers lacked them until their folder rejoined. So the claim lapses, and the health says so.
+The price: a hand-in that takes over 5 minutes, or over an hour after a recovery, no longer keeps searches `partial`.
+
+## Flipped bits
+
+The liar flipped one bit in a fifth of its datagrams for 10 minutes, under two requests a second. Postings count unless their word, a word that handed them over meanwhile, or their record was at the liar.
+
+| peers | seeds | postings lacking, wrong searches, exits, crashes | liar named | complete searches |
+| --- | --- | --- | --- | --- |
+| 16 | 39 | none | 39 | over 95% |
+| 40 | 15 | none | 15 | 99.6% or more |
+| 100 | 6 | none | 5 | 99.8% or more |
