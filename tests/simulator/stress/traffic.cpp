@@ -145,7 +145,7 @@ void Traffic::check_copies(Peer& coordinator, const vision::Features& image) {
 }
 
 void Traffic::check_busy(const search::Failure& failure, Request& request) {
-  request.was_refused = failure.message.ends_with("try again shortly");
+  request.was_refused = failure.message.find("; try again shortly") != std::string::npos;
   if (failure.kind != search::Failure::Kind::busy) {
     wrong_answers_.push_back("a request failed with other than busy: " + failure.message);
   }
