@@ -58,3 +58,32 @@ It keeps those sends, and repeats them through the next relay, so that the retry
 The slowest publish took 2.1 s against 0.35 s, since the dead relay was a holder too.
 
 While nobody at all answers, the client keeps its datagrams back. If it fell back to direct calls, the end of each dropout would flood the router. It goes direct only once some peer has answered and no relay has given a seat.
+
+## Only IPv6, or only TCP
+
+Before, such a newcomer never joined, and was told to check that the others run. Now it is a client after about 7 s. Over TCP, with round trips of about 30 ms, 15 of 15 searches were complete in a median of 132 ms.
+
+The relay's protocol knows nothing of either way. Beneath it, a relay gives each such caller an IPv4 address from an unused block, and a client keeps calling the relay by its IPv4 address.
+So joining, keys and seats all work as they are, and only members get any further than the relay itself.
+
+| choice | instead of | why |
+| --- | --- | --- |
+| IPv6 only between a client and its relay | addresses of either family everywhere | An address is 6 bytes in every frame, fact and configuration, and holders on IPv6 alone could not be reached by half of the others |
+| TCP with a length before each datagram, at the peer's port number | a WebSocket on port 443 | A peer has no right to that port and no certificate, and without TLS and a proxy a WebSocket passes no firewall that plain TCP does not. So networks that let out only the web's ports are not served |
+| the ways are tried after 1 and 1.5 s of silence | all at once | A client with UDP would open connections for nothing, and might settle on a worse way |
+
+An invite that was made before its peers had IPv6 cannot help, since nothing else tells a newcomer their addresses. NAT64 is not tried.
+
+## A holder that its router cannot bear
+
+Others open the flows, so no relay helps, and no rule can know the table's size beforehand. Barring every holder behind a router would lose most volunteers, and measuring the table means filling it.
+So this is the one place where **the household loses connections first**. A holder tells a full table from a bad line by calling its neighbours from a new port and from its own at once: only a full table loses the first and not the second.
+
+| 120 real peers that search 20 times a second, a table of 40, one run each | new flows that the household loses |
+| --- | --- |
+| before | 34 of 35 in 70 s, by an earlier run on 0.6.0, and the advice never names the cause |
+| it leaves once that is proven | 74 of 75 in 150 s. Its copies went within a second, but to confirm its departure it needed new flows |
+| it waits only until its copies have gone | 63 of 65 in 130 s. It stood by 30 s after the table filled, but all 120 peers kept probing it as they do the dead |
+| **and from 96 peers on, nobody probes a peer that has left** | 25 of 65 in 130 s, and none after the first 68 s |
+
+The aim was that the household loses nothing, and it is missed.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "relay/listing.h"
 #include "relay/relay.pb.h"
 #include "runtime/bytes.h"
 
@@ -11,7 +12,6 @@ namespace mosaic::relay {
 namespace {
 
 constexpr size_t kRelaysInARace = 3;
-constexpr size_t kRelaysToDrawFrom = 64;
 // Four searches at once, or eight publishes. With more, all would be late once they fill the quota, and none complete.
 constexpr uint64_t kUploadToAdmitFor = uint64_t{128} << 10;
 constexpr Duration kRaceTime = 1s;
@@ -29,7 +29,7 @@ constexpr Duration kLongestGapBetweenLooks = 10min;
 Finder::Finder(Client client) : client_(std::move(client)), clock_(client_.runtime.clock) {
   client_.port.set_guide({.must_wait =
                               [this] {
-                                if (!has_grown()) {
+                                if (!is_outdated()) {
                                   return false;
                                 }
                                 due_.set();
@@ -58,11 +58,24 @@ Task<> Finder::keep_seated() {
   }
 }
 
+bool Finder::is_outdated() const {
+  const size_t too_few = way_at_review_ == Way::udp ? kFewPeers : 0;
+  return client_.way() != way_at_review_ || client_.peers.count() > std::max(too_few, peers_at_review_ * 3 / 2);
+}
+
+bool Finder::needs(Address relay) const {
+  return client_.way() != Way::udp || (client_.peers.count() > kFewPeers && client_.has_router_towards(relay));
+}
+
 Task<Duration> Finder::review() {
   ClientPort& port = client_.port;
   peers_at_review_ = client_.peers.count();
-  const std::vector<dht::PeerInfo> relays = draw_relays();
-  if (peers_at_review_ <= kFewPeers || relays.empty() || !client_.has_router_towards(relays.front().address)) {
+  way_at_review_ = client_.way();
+  const std::vector<dht::PeerInfo> relays =
+      draw_relays(client_.peers, client_.runtime.random, kRelaysInARace, [this](const dht::PeerRow& row) {
+        return row.info.address != shunned_ && (way_at_review_ != Way::ipv6 || row.ipv6_host());
+      });
+  if (relays.empty() || !needs(relays.front().address)) {
     do_without();
     co_return std::exchange(shunned_, {}) != Address() ? kRaceTime : kLongestPause;
   }
@@ -97,26 +110,6 @@ Task<Duration> Finder::review() {
   }
   const Duration pause = kFirstPause * (1 << std::min(failures_, kMostDoublings));
   co_return port.is_waiting() ? 0s : std::min(pause, port.seat() ? kRaceTime : kLongestPause);
-}
-
-std::vector<dht::PeerInfo> Finder::draw_relays() const {
-  std::vector<dht::PeerInfo> found;
-  client_.peers.walk(dht::Key{client_.runtime.random()}, [&](const dht::PeerRow& row) {
-    if (row.relays() && row.info.address != shunned_) {
-      found.push_back(row.info);
-    }
-    return found.size() < kRelaysToDrawFrom;
-  });
-  std::ranges::shuffle(found, client_.runtime.random);
-  std::set<uint32_t> areas;
-  std::vector<dht::PeerInfo> drawn;
-  std::vector<dht::PeerInfo> others;
-  for (const dht::PeerInfo& relay : found) {
-    (areas.insert(relay.area).second ? drawn : others).push_back(relay);
-  }
-  drawn.insert(drawn.end(), others.begin(), others.end());
-  drawn.resize(std::min(drawn.size(), kRelaysInARace));
-  return drawn;
 }
 
 // The directory may be of no use any more, and only the invite's peers lead back.

@@ -3,6 +3,7 @@
 #include "dht/directory/directory.h"
 #include "dht/flow/admission.h"
 #include "relay/client_port.h"
+#include "relay/way.h"
 
 namespace mosaic::relay {
 
@@ -22,6 +23,7 @@ class Finder {
     std::vector<Address> contacts;
     // Whether a router stands between this machine and that public address.
     std::function<bool(Address)> has_router_towards;
+    std::function<Way()> way = [] { return Way::udp; };
   };
 
   explicit Finder(Client client);
@@ -37,9 +39,9 @@ class Finder {
   Task<> keep_seated();
   // Returns how soon to do it again.
   Task<Duration> review();
-  bool has_grown() const { return client_.peers.count() > std::max(kFewPeers, peers_at_review_ * 3 / 2); }
-  // A few, from as many areas as they can be.
-  std::vector<dht::PeerInfo> draw_relays() const;
+  // Whether the latest review might now come out otherwise.
+  bool is_outdated() const;
+  bool needs(Address relay) const;
   // Any peer. Its refusal shows that the line works.
   std::optional<transport::Contact> draw_witness() const;
   Seat seat_to_ask_for(transport::Contact relay) const;
@@ -51,6 +53,7 @@ class Finder {
   Client client_;
   Clock& clock_;
   size_t peers_at_review_ = 0;
+  Way way_at_review_ = Way::udp;
   // The relay that last fell silent. It is asked again only if no other will do.
   Address shunned_;
   // The latest races in a row that nobody won.

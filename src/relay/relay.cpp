@@ -21,7 +21,7 @@ constexpr Duration kLifeOfMissing = 1s;
 }  // namespace
 
 Relay::Relay(Clock& clock, SharedPort& port, transport::Rpc& rpc, const dht::PeerTable& peers, OpenPort open_port)
-    : clock_(clock), port_(port), peers_(peers), open_port_(std::move(open_port)) {
+    : clock_(clock), port_(port), rpc_(rpc), peers_(peers), open_port_(std::move(open_port)) {
   port.set_relayed_receiver(std::bind_front(&Relay::pass_on, this));
   rpc.serve(kAskForSeat, [this](const transport::Request& request) {
     wire::SeatReply reply;
@@ -32,7 +32,8 @@ Relay::Relay(Clock& clock, SharedPort& port, transport::Rpc& rpc, const dht::Pee
 
 uint8_t Relay::give_seat(const transport::Request& request) {
   wire::SeatRequest asked;
-  if (!asked.ParseFromString(request.body) || asked.key().size() != sizeof(HopKey)) {
+  const bool has_thin_line = rpc_.upload_limit() != 0 && rpc_.upload_limit() < kQuotaBytesPerSecond;
+  if (has_thin_line || !asked.ParseFromString(request.body) || asked.key().size() != sizeof(HopKey)) {
     return 0;
   }
   const auto key = ByteReader(asked.key()).read<HopKey>();

@@ -70,6 +70,7 @@ class Relay {
 
   Clock& clock_;
   SharedPort& port_;
+  const transport::Rpc& rpc_;
   const dht::PeerTable& peers_;
   const OpenPort open_port_;
   std::map<uint8_t, Seat> seats_;

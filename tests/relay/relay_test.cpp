@@ -116,6 +116,11 @@ TEST_F(Relays, SeatOnlyMembersAndOnlyForAWhile) {
   EXPECT_EQ(relays.front().relay->clients(), 0);
 }
 
+TEST_F(Relays, SeatNobodyOnALineThatIsThinnerThanTheQuota) {
+  relays.front().peer.node->rpc().limit_upload(relay::kQuotaBytesPerSecond - 1);
+  EXPECT_EQ(ask_for_seat(), 0);
+}
+
 TEST_F(Relays, HaveOnlySoManySeats) {
   const uint32_t crowded = world.new_address().host;
   for (size_t asked = 1; asked <= relay::Relay::kSeatsOfOneHost + 1; ++asked) {

@@ -8,6 +8,7 @@
 #include "members/block_history.h"
 #include "members/duties.h"
 #include "members/packed.h"
+#include "relay/listing.h"
 #include "search/hex.h"
 
 namespace mosaic::app {
@@ -18,6 +19,7 @@ using search::from_hex;
 
 // With this peer's own, enough that an invite outlives the departure of several.
 constexpr size_t kOtherInviteContacts = 4;
+constexpr size_t kInviteRelays = 3;
 constexpr std::chrono::seconds kUsualLifetime = 24h * 7;
 constexpr std::chrono::seconds kLongestLifetime = 24h * 3650;
 constexpr size_t kHoldersAskedForAPage = 256;
@@ -42,7 +44,15 @@ Task<std::vector<Address>> find_contacts(Site* site) {
   if (!site->options.dht.client_only) {
     contacts.push_back(site->options.address);
   }
-  const std::vector<dht::PeerInfo> peers = site->node.dht().directory().random_peers(2 * kOtherInviteContacts);
+  // Relays first, since they let in those who have no UDP over IPv4.
+  const dht::Directory& directory = site->node.dht().directory();
+  std::vector<dht::PeerInfo> peers =
+      relay::draw_relays(directory.peers(), site->runtime.random, kInviteRelays,
+                         [](const dht::PeerRow& row) { return row.ipv6_host().has_value(); });
+  std::ranges::copy(relay::draw_relays(directory.peers(), site->runtime.random, kInviteRelays - peers.size(),
+                                       [](const dht::PeerRow& row) { return !row.ipv6_host(); }),
+                    std::back_inserter(peers));
+  std::ranges::copy(directory.random_peers(2 * kOtherInviteContacts), std::back_inserter(peers));
   std::vector<Task<std::optional<wire::PeerReport>>> calls;
   calls.reserve(peers.size());
   for (const dht::PeerInfo& peer : peers) {
@@ -51,7 +61,7 @@ Task<std::vector<Address>> find_contacts(Site* site) {
   const auto reports = co_await when_all(site->runtime.clock, std::move(calls));
   const size_t most = contacts.size() + kOtherInviteContacts;
   for (size_t i = 0; i < peers.size() && contacts.size() < most; ++i) {
-    if (reports[i] && peers[i].address != site->options.address) {
+    if (reports[i] && std::ranges::count(contacts, peers[i].address) == 0) {
       contacts.push_back(peers[i].address);
     }
   }
@@ -178,6 +188,11 @@ Reply make_invite(Call call) {
   Invite invite{.contacts = co_await find_contacts(&call.site)};
   if (invite.contacts.empty()) {
     co_return Failure{Failure::Kind::busy, "this client knows no peer to put in an invite yet"};
+  }
+  for (const Address contact : invite.contacts) {
+    if (const std::optional<Ipv6Host> host = relay::ipv6_host_at(call.site.node.dht().directory().peers(), contact)) {
+      invite.ipv6_hosts[contact] = *host;
+    }
   }
   const std::optional<members::Secret>& secret = member.papers().credentials().network_secret;
   if (secret && !call.site.members.ledger().is_closed() && !uses && !seconds && !role) {

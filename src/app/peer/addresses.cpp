@@ -7,6 +7,8 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <bit>
 #include <memory>
 #include <stdexcept>
 
@@ -27,6 +29,23 @@ bool can_bind(int type, Address address) {
   const bool bound = bind(descriptor, reinterpret_cast<const sockaddr*>(&local), sizeof local) == 0;
   close(descriptor);
   return bound;
+}
+
+// None if they cannot be listed.
+template <typename SocketAddress>
+std::vector<SocketAddress> own_addresses(int family) {
+  ifaddrs* first = nullptr;
+  if (getifaddrs(&first) != 0) {
+    return {};
+  }
+  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> interfaces(first, freeifaddrs);
+  std::vector<SocketAddress> addresses;
+  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
+    if (entry->ifa_addr != nullptr && entry->ifa_addr->sa_family == family) {
+      addresses.push_back(*reinterpret_cast<const SocketAddress*>(entry->ifa_addr));
+    }
+  }
+  return addresses;
 }
 
 }  // namespace
@@ -91,18 +110,18 @@ bool is_this_machine(Address address) {
   if (address.host == kAnyHost || is_loopback(address)) {
     return true;
   }
-  ifaddrs* first = nullptr;
-  if (getifaddrs(&first) != 0) {
-    return false;
-  }
-  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> interfaces(first, freeifaddrs);
-  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
-    if (entry->ifa_addr != nullptr && entry->ifa_addr->sa_family == AF_INET &&
-        ntohl(reinterpret_cast<const sockaddr_in*>(entry->ifa_addr)->sin_addr.s_addr) == address.host) {
-      return true;
+  return std::ranges::any_of(own_addresses<sockaddr_in>(AF_INET),
+                             [address](const sockaddr_in& own) { return ntohl(own.sin_addr.s_addr) == address.host; });
+}
+
+std::optional<Ipv6Host> own_ipv6_host() {
+  for (const sockaddr_in6& own : own_addresses<sockaddr_in6>(AF_INET6)) {
+    // 2000::/3.
+    if (const auto host = std::bit_cast<Ipv6Host>(own.sin6_addr); host.front() >> 5 == 1) {
+      return host;
     }
   }
-  return false;
+  return std::nullopt;
 }
 
 uint32_t own_host_towards(Address other) {

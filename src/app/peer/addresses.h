@@ -1,9 +1,11 @@
 // Addresses as operators type them.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 
+#include "runtime/ipv6.h"
 #include "runtime/network.h"
 
 namespace mosaic::app {
@@ -28,6 +30,12 @@ bool is_local(Address address);
 // Whether one of its interfaces has the address; false if they cannot be listed. That the address can be bound proves
 // nothing, since net.ipv4.ip_nonlocal_bind allows any.
 bool is_this_machine(Address address);
+// No router stands between it and the Internet.
+inline bool is_own_and_public(Address address) {
+  return address.host != kAnyHost && !is_local(address) && is_this_machine(address);
+}
+// The first of this machine's that the Internet routes.
+std::optional<Ipv6Host> own_ipv6_host();
 // The host that this machine would send from, or kAnyHost if it has no route. Sends nothing.
 uint32_t own_host_towards(Address other);
 // Whether a peer could take `port` for datagrams and the next one for HTTP.

@@ -1,7 +1,9 @@
 #include "app/peer/admission.h"
 
+#include "app/peer/dialer.h"
 #include "app/peer/run_to_end.h"
 #include "members/redeem.h"
+#include "runtime/on_network.h"
 #include "search/hex.h"
 
 namespace mosaic::app {
@@ -20,8 +22,11 @@ bool obtain_card(real::Process& process, Membership& membership, const std::file
   Membership meanwhile = membership;
   meanwhile.invite = membership.earlier_invite.value_or(invite);
   meanwhile.save(data);
-  const auto admission = run_to_end(process, members::redeem(&process.runtime(), *invite.ticket, membership.member_seed,
-                                                             {invite.contacts, invite.sponsor}));
+  Dialer dialer(process.runtime().clock, process.io(), process.runtime().network,
+                std::bind_front(&Invite::ipv6_host_of, &invite));
+  Runtime runtime = on_network(process.runtime(), dialer);
+  const auto admission = run_to_end(
+      process, members::redeem(&runtime, *invite.ticket, membership.member_seed, {invite.contacts, invite.sponsor}));
   if (admission && *admission) {
     if (membership.admission) {
       membership.former_invites.insert(search::to_hex(bytes_of(membership.admission->card.invite())));

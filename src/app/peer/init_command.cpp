@@ -40,6 +40,9 @@ Invite choose_invite(const InitSettings& settings, const std::optional<Membershi
     return given;
   }
   Invite invite{.contacts = {self}};
+  if (const std::optional<Ipv6Host> host = own_ipv6_host(); host && is_own_and_public(self)) {
+    invite.ipv6_hosts[self] = *host;
+  }
   if (earlier) {
     invite.secret = earlier->invite.secret;
   } else {

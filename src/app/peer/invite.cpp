@@ -27,6 +27,11 @@ bool has_prefix(std::string_view text) { return text.starts_with(kPrefix) || tex
 
 transport::NetworkSecret Invite::door_key() const { return ticket ? ticket->door_key : transport::door_key_of(secret); }
 
+std::optional<Ipv6Host> Invite::ipv6_host_of(Address contact) const {
+  const auto found = ipv6_hosts.find(contact);
+  return found != ipv6_hosts.end() ? std::optional(found->second) : std::nullopt;
+}
+
 std::optional<Invite> Invite::parse(std::string_view text) {
   if (!has_prefix(text)) {
     return std::nullopt;
@@ -53,7 +58,13 @@ std::optional<Invite> Invite::parse(std::string_view text) {
     invite.secret = reader.read<transport::NetworkSecret>();
   }
   while (!reader.done() || (has_ticket && invite.contacts.empty())) {
-    invite.contacts.push_back({.host = reader.read<uint32_t>(), .port = reader.read<uint16_t>()});
+    const Address contact{.host = reader.read<uint32_t>(), .port = reader.read<uint16_t>()};
+    if (contact == Address() && !invite.contacts.empty()) {
+      invite.ipv6_hosts[invite.contacts.back()] = reader.read<Ipv6Host>();
+      reader.read<uint16_t>();
+    } else {
+      invite.contacts.push_back(contact);
+    }
   }
   return reader.ok() && invite.contacts.size() <= kMaxContacts ? std::optional(invite) : std::nullopt;
 }
@@ -66,6 +77,11 @@ std::string Invite::text() const {
   for (const Address contact : contacts | std::views::take(kMaxContacts)) {
     append(payload, contact.host);
     append(payload, contact.port);
+    if (const std::optional<Ipv6Host> host = ipv6_host_of(contact)) {
+      payload.append(sizeof contact.host + sizeof contact.port, '\0');
+      append(payload, *host);
+      append(payload, uint16_t{0});
+    }
   }
   const std::string bytes = std::string(bytes_of(checksum(payload))) + payload;
   std::string encoded(sodium_base64_encoded_len(bytes.size(), kAlphabet) - 1, '\0');

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -8,6 +9,7 @@
 
 #include "dht/peer_info.h"
 #include "members/card.h"
+#include "runtime/ipv6.h"
 #include "runtime/network.h"
 
 namespace mosaic::app {
@@ -25,6 +27,10 @@ struct Invite {
   // By which the other contacts find the sponsor. Invites of 0.6.0 lack it.
   std::optional<dht::PeerId> sponsor{};
 
+  // Of the contacts that are relays and have one.
+  std::map<Address, Ipv6Host> ipv6_hosts{};
+
+  std::optional<Ipv6Host> ipv6_host_of(Address contact) const;
   // The same for all invites to one network.
   transport::NetworkSecret door_key() const;
 

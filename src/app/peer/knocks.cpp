@@ -13,6 +13,7 @@ constexpr transport::Method kKnock{2, transport::Priority::control};
 constexpr Duration kKnockTime = 1500ms;
 // On a path that is too slow for the knock, the report of its failure comes too late to count.
 constexpr Duration kReportTime = 2 * kKnockTime;
+constexpr Duration kTimeToTryAllWays = 6s;
 // Shorter than the time between a peer's checks, since its answer to one knock would let in the next from that port.
 constexpr Duration kPortLife = 10s;
 // Each side port calls as a run of its own, and the desk would remember them all.
@@ -27,6 +28,18 @@ Task<Answer> knock(transport::Rpc* rpc, transport::Contact door) {
 
 }  // namespace
 
+Task<std::set<Address>> silent_at_first_try(Clock* clock, transport::Rpc* rpc, transport::Method method,
+                                            std::vector<Address> peers) {
+  std::map<Address, transport::Rpc::Call> calls;
+  for (const Address peer : peers) {
+    calls[peer] =
+        rpc->start({peer}, method, {}, {.timeout = kReportTime, .resend = false}, [](const auto& /*reply*/) {});
+  }
+  co_await Sleep(*clock, kKnockTime);
+  std::erase_if(peers, [&](Address peer) { return calls[peer].was_heard(); });
+  co_return std::set(peers.begin(), peers.end());
+}
+
 // Makes and takes the calls of knocks at one door. Their answers go to wherever they came from.
 struct Knocks::Desk {
   Desk(const Knocks& knocks, Door& door)
@@ -38,10 +51,16 @@ struct Knocks::Desk {
 };
 
 struct Knocks::SidePort {
-  explicit SidePort(const Knocks& knocks)
-      : socket(knocks.runtime_.clock, knocks.io_, {kAnyHost, 0}), door(socket, knocks.versions_), desk(knocks, door) {}
+  SidePort(const Knocks& knocks, Dialer::Ipv6Lookup ipv6_host_of)
+      : socket(knocks.runtime_.clock, knocks.io_, {kAnyHost, 0}),
+        dialer(ipv6_host_of
+                   ? std::make_unique<Dialer>(knocks.runtime_.clock, knocks.io_, socket, std::move(ipv6_host_of))
+                   : nullptr),
+        door(dialer ? static_cast<Network&>(*dialer) : socket, knocks.versions_),
+        desk(knocks, door) {}
 
   real::UdpSocket socket;
+  std::unique_ptr<Dialer> dialer;
   Door door;
   Desk desk;
 };
@@ -64,13 +83,17 @@ Task<> Knocks::keep_desk() {
   }
 }
 
+std::shared_ptr<Knocks::SidePort> Knocks::open_port(Dialer::Ipv6Lookup ipv6_host_of) const {
+  try {
+    return std::make_shared<SidePort>(*this, std::move(ipv6_host_of));
+  } catch (const std::runtime_error&) {
+    return nullptr;
+  }
+}
+
 std::shared_ptr<Knocks::SidePort> Knocks::fresh_port() {
-  if (const Time now = runtime_.clock.now(); now >= side_port_fresh_until_) {
-    try {
-      side_port_ = std::make_shared<SidePort>(*this);
-    } catch (const std::runtime_error&) {
-      return nullptr;
-    }
+  if (const Time now = runtime_.clock.now(); !side_port_ || now >= side_port_fresh_until_) {
+    side_port_ = open_port();
     side_port_fresh_until_ = now + kPortLife;
   }
   return side_port_;
@@ -91,6 +114,28 @@ Task<std::optional<wire::KnockReport>> Knocks::ask(Address helper, Address addre
   doubt.set(runtime_.clock.now() + kKnockTime, [&] { versions_.ask(port->socket, helper); });
   const auto report = co_await port->desk.rpc.ask<wire::KnockReport>({helper}, kAskForKnock, request, kReportTime);
   co_return report.has_value() && report->knocked() ? report : std::nullopt;
+}
+
+Task<std::optional<Way>> Knocks::find_way(std::vector<Address> helpers, Dialer::Ipv6Lookup ipv6_host_of) {
+  const std::shared_ptr<SidePort> port = open_port(std::move(ipv6_host_of));
+  if (!port) {
+    co_return std::nullopt;
+  }
+  const Promise<bool> answered(runtime_.clock);
+  std::vector<transport::Rpc::Call> calls;
+  for (const Address helper : helpers) {
+    calls.push_back(port->desk.rpc.start({helper}, kKnock, {}, {.timeout = kTimeToTryAllWays},
+                                         [&](const auto& reply) { answered.set(reply.has_value()); }));
+  }
+  co_return !helpers.empty() && co_await answered.future() ? std::optional(port->dialer->way()) : std::nullopt;
+}
+
+Task<std::set<Address>> Knocks::silent_on_new_flows(std::vector<Address> peers) {
+  const std::shared_ptr<SidePort> port = open_port();
+  if (!port) {
+    co_return {};
+  }
+  co_return co_await silent_at_first_try(&runtime_.clock, &port->desk.rpc, kKnock, std::move(peers));
 }
 
 Task<wire::KnockReport> Knocks::knock_for(transport::Contact asker, wire::KnockRequest request) {

@@ -2,7 +2,9 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 
+#include "app/peer/dialer.h"
 #include "app/peer/door.h"
 #include "app/peer/probes.pb.h"
 #include "transport/rpc.h"
@@ -12,6 +14,10 @@ class io_context;
 }
 
 namespace mosaic::app {
+
+// Sends each peer one empty request, and returns those from which nothing comes back.
+Task<std::set<Address>> silent_at_first_try(Clock* clock, transport::Rpc* rpc, transport::Method method,
+                                            std::vector<Address> peers);
 
 // A router lets in whomever a peer has called, so replies prove nothing. A knock comes from a port that the peer has
 // never sent to, as a stranger's call does. Knocks pass between peers of any lineage, and at a shut door.
@@ -24,12 +30,17 @@ class Knocks {
 
   // Has `helper` knock for this peer at `address`. Nothing if the helper does not answer.
   Task<std::optional<wire::KnockReport>> ask(Address helper, Address address, bool look_elsewhere);
+  // The best way by which any of them answers, if one does.
+  Task<std::optional<Way>> find_way(std::vector<Address> helpers, Dialer::Ipv6Lookup ipv6_host_of);
+  // See `silent_at_first_try`. It calls them from a port that no router has seen.
+  Task<std::set<Address>> silent_on_new_flows(std::vector<Address> peers);
 
  private:
   struct Desk;
   struct SidePort;
 
-  // Null if no socket is to be had.
+  // Null if no socket is to be had. With a lookup, it has a dialer.
+  std::shared_ptr<SidePort> open_port(Dialer::Ipv6Lookup ipv6_host_of = nullptr) const;
   std::shared_ptr<SidePort> fresh_port();
   Task<wire::KnockReport> knock_for(transport::Contact asker, wire::KnockRequest request);
   Task<> keep_desk();

@@ -300,7 +300,8 @@ bool is_awaited(search::Node& node, const Membership& membership) {
 Address address_of_client(Address bound) { return {is_loopback(bound) ? bound.host : kAnyHost, bound.port}; }
 
 // Nothing if the peer is to end.
-std::optional<NextRun> run_once(PeerSettings settings, bool stands_by, Router& router) {
+std::optional<NextRun> run_once(PeerSettings settings, const Standby& standby, Router& router) {
+  const bool stands_by = standby.cause != Standby::Cause::none;
   Membership membership = find_membership(settings);
   settings.node.dht.client_only |= membership.invite.ticket && membership.invite.ticket->role != members::Role::hold;
   const Address wanted = choose_listen_address(settings, membership);
@@ -396,10 +397,10 @@ std::optional<NextRun> run_once(PeerSettings settings, bool stands_by, Router& r
   options.gauges_upload = settings.max_upload != 0 && !std::ranges::all_of(membership.invite.contacts, is_local);
   options.dht.release = this_release();
   transport::Versions versions(runtime, credentials.door_key, {.release = options.dht.release.name});
-  Door door(runtime.network, versions);
+  NodePorts ports(process, versions, standby_port ? &*standby_port : nullptr, membership.invite, settings);
+  Door& door = ports.door();
   Knocks knocks(runtime, process.io(), door, credentials.door_key, versions);
-  RelayPorts relay_ports(runtime.clock, standby_port ? *standby_port : door.for_node(), settings);
-  Runtime node_runtime = on_network(runtime, relay_ports.for_node());
+  Runtime node_runtime = on_network(runtime, ports.for_node());
   members::Member member(node_runtime, papers);
   door.recognise_callers(member);
   options.keyring = &member;
@@ -412,7 +413,7 @@ std::optional<NextRun> run_once(PeerSettings settings, bool stands_by, Router& r
   };
   members::Duties duties(member, {runtime, node.rpc(), node.dht(), node.store(), options.dht.contacts, meet});
   node.rpc().check_versions(&versions);
-  const Relaying relaying(process, relay_ports, node, settings);
+  const Relaying relaying(process, ports, node, settings);
   Probes probes(runtime, node, options.dht);
   HealthWatch health(runtime, node, options.dht);
   if (!must_be_reached || (!stands_by && place.is_known() && is_awaited(node, membership))) {
@@ -424,9 +425,11 @@ std::optional<NextRun> run_once(PeerSettings settings, bool stands_by, Router& r
       next_run = how;
       process.stop();
     };
-    reach_watch.emplace(ReachWatch::Peer{runtime, node, door, knocks, probes, router, place, options.dht.contacts,
-                                         stands_by, options.dht.founding_peers > 0,
-                                         std::bind_front(&HealthWatch::set_reach_advice, &health), restart});
+    reach_watch.emplace(ReachWatch::Peer{
+        runtime, node, door, knocks, probes, router, place, options.dht.contacts, standby,
+        options.dht.founding_peers > 0,
+        settings.no_relay ? nullptr : Dialer::Ipv6Lookup(std::bind_front(&Invite::ipv6_host_of, membership.invite)),
+        std::bind_front(&HealthWatch::set_reach_advice, &health), restart});
   } else {
     probes.check_by_replies();
   }
@@ -509,7 +512,7 @@ std::optional<NextRun> run_once(PeerSettings settings, bool stands_by, Router& r
     return NextRun{.is_guest = papers.has_new_role()};
   }
   if (!must_end && refusal_watch.has_begun_rejoining()) {
-    return NextRun{.stands_by = stands_by, .is_rejoining = true};
+    return NextRun{.standby = standby, .is_rejoining = true};
   }
   if (!must_end && node.dht().lineage().is_outcast()) {
     throw std::runtime_error(node.dht().lineage().why_refused().value());
@@ -525,9 +528,9 @@ std::optional<NextRun> run_once(PeerSettings settings, bool stands_by, Router& r
 
 void run_peer(PeerSettings settings) {
   Router router(!settings.no_port_mapping);
-  bool stands_by = false;
-  while (const std::optional<NextRun> next = run_once(settings, stands_by, router)) {
-    stands_by = next->stands_by;
+  Standby standby;
+  while (const std::optional<NextRun> next = run_once(settings, standby, router)) {
+    standby = next->standby;
     settings.node.dht.client_only |= next->is_guest;
     settings.rejoin &= !next->is_rejoining;
     if (next->moved_to) {

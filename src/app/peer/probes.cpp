@@ -10,7 +10,6 @@ namespace mosaic::app {
 
 namespace {
 
-constexpr transport::Method kPing{78, transport::Priority::control};
 constexpr transport::Method kReport{79, transport::Priority::write};
 
 constexpr Duration kPingTime = 2s;

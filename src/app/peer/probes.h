@@ -9,6 +9,8 @@
 
 namespace mosaic::app {
 
+inline constexpr transport::Method kPing{78, transport::Priority::control};
+
 struct Reachability {
   // Nothing before the first check has ended, and while no other peer is known.
   std::optional<bool> reachable;

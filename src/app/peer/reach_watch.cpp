@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "app/peer/addresses.h"
+#include "app/peer/flow_watch.h"
 #include "app/peer/reach_advice.h"
 #include "dht/directory/directory.h"
 #include "dht/gossip/gossip.h"
@@ -13,6 +14,7 @@ namespace mosaic::app {
 
 namespace {
 
+using Cause = Standby::Cause;
 using Verdict = ReachJudge::Verdict;
 
 constexpr Duration kRoutineInterval = 30s;
@@ -25,6 +27,9 @@ constexpr Duration kUnanswered = 8s;
 constexpr Duration kHandOverTime = 10min;
 constexpr Duration kShortestRouterPause = 1s;
 constexpr Duration kLongestRouterPause = 1min;
+constexpr Duration kTimeToReplaceVotes = 10s;
+constexpr Duration kFirstRest = 1h;
+constexpr Duration kLongestRest = 24h * 7;
 constexpr size_t kHelpers = 4;
 constexpr size_t kCandidates = 32;
 constexpr size_t kMostSilent = 256;
@@ -40,19 +45,45 @@ uint64_t datagrams(const std::array<transport::Traffic, transport::kPriorities>&
 // While the line is down, a neighbour at home still reaches the peer, but the rest of the network never would there.
 bool reaches_as_far(Address found, Address old) { return !is_loopback(found) && (!is_local(found) || is_local(old)); }
 
+constexpr std::string_view kRouterIsFull =
+    "The router drops new connections, also the household's, since its table has no room for all the peers that call "
+    "this one";
+
+std::string advice_for(const Standby& standby) {
+  if (standby.cause == Cause::full_router) {
+    return fmt::format(
+        "{}. So it works as a client, and tries again after {} h: raise the router's limit on connections, or else run "
+        "this peer with --client-only.",
+        kRouterIsFull, standby.rest / 1h);
+  }
+  return fmt::format(
+      "The other peers answer only over {}, so this one works as a client, through a relay. To hold copies it needs "
+      "UDP over IPv4, out and in.",
+      standby.cause == Cause::only_ipv6 ? "IPv6" : "TCP");
+}
+
 }  // namespace
 
 ReachWatch::ReachWatch(Peer peer) : peer_(std::move(peer)), clock_(peer_.runtime.clock) {
-  if (peer_.stands_by) {
+  if (peer_.standby.cause == Cause::unreachable) {
     explain_failure();
-  }
-  if (peer_.place.is_known() && !is_this_machine(peer_.place.advertise)) {
-    tasks_.spawn(look_outside());
+  } else if (stands_by()) {
+    explain(advice_for(peer_.standby));
   }
   tasks_.spawn(watch());
 }
 
 Task<> ReachWatch::watch() {
+  if (peer_.standby.cause == Cause::full_router) {
+    peer_.router.give_back();
+    co_await Sleep(clock_, peer_.standby.rest, kSlackOfChores);
+  }
+  if (peer_.place.is_known() && !is_this_machine(peer_.place.advertise)) {
+    tasks_.spawn(look_outside());
+    if (!stands_by()) {
+      tasks_.spawn(spare_the_router());
+    }
+  }
   while (!peer_.place.is_known()) {
     co_await look_outside();
     co_await Sleep(clock_, kShortestPause);
@@ -66,7 +97,7 @@ Task<> ReachWatch::watch() {
       continue;
     }
     const bool can_wait =
-        peer_.stands_by || judge_.verdict() == Verdict::unreachable || (peer_.door.is_open() && !judge_.is_failing());
+        stands_by() || judge_.verdict() == Verdict::unreachable || (peer_.door.is_open() && !judge_.is_failing());
     pause = std::min(2 * pause, can_wait ? kRoutineInterval / 2 : kLongestUrgentPause);
     co_await Sleep(clock_, peer_.runtime.random.jitter(pause));
   }
@@ -129,11 +160,11 @@ Task<bool> ReachWatch::check(bool is_routine) {
     peer_.probes.note({true, fmt::format("The peer at {} reached this one at {}, as a stranger would.{}",
                                          witness.text(), peer_.place.advertise.text(),
                                          is_mapped ? " The router forwards that port at this peer's request." : "")});
-    peer_.advise(std::nullopt);
+    peer_.advise(router_advice_);
   } else if (judge_.has_doubts()) {
     explain_failure();
-  } else if (!round.fails() && !is_routine && !peer_.stands_by) {
-    peer_.probes.note_silence(helpers);
+  } else if (!round.fails() && !is_routine) {
+    note_silence(helpers);
   }
   co_return round.passes();
 }
@@ -160,7 +191,67 @@ Task<> ReachWatch::look_outside() {
   const std::vector<Address> helpers = choose_helpers(kHelpers);
   const Reports reports = co_await ask_all(helpers, Address());
   if (!peer_.place.is_known() && std::ranges::none_of(reports, &Reports::value_type::has_value)) {
-    peer_.probes.note_silence(helpers);
+    note_silence(helpers);
+  }
+}
+
+void ReachWatch::note_silence(const std::vector<Address>& helpers) {
+  if (stands_by() || router_advice_) {
+    return;
+  }
+  peer_.probes.note_silence(helpers);
+  if (peer_.ipv6_host_of && !peer_.is_founding && trying_other_ways_.size() == 0) {
+    std::vector<Address> asked = peer_.contacts;
+    std::ranges::copy(helpers, std::back_inserter(asked));
+    std::erase_if(asked, is_local);
+    trying_other_ways_.spawn(try_other_ways(std::move(asked)));
+  }
+}
+
+Task<> ReachWatch::try_other_ways(std::vector<Address> helpers) {
+  const auto is_cut_off = [this] {
+    return !peer_.door.is_open() || peer_.node.dht().gossip().unanswered_for() >= kUnanswered;
+  };
+  if (!is_cut_off()) {
+    co_return;
+  }
+  const std::optional<Way> way = co_await peer_.knocks.find_way(std::move(helpers), peer_.ipv6_host_of);
+  if (way && way != Way::udp && is_cut_off()) {
+    restart_with(way == Way::ipv6 ? Cause::only_ipv6 : Cause::only_tcp);
+  }
+}
+
+void ReachWatch::rest() const {
+  peer_.restart({.standby = {Cause::full_router, std::clamp(2 * peer_.standby.rest, kFirstRest, kLongestRest)}});
+}
+
+// To hear that its votes have gone too, it would need new flows.
+Task<> ReachWatch::rest_once_copies_have_gone() {
+  const auto serves = [](const dht::RangeStatus& range) { return range.role == "serving"; };
+  do {
+    co_await Sleep(clock_, kTimeToReplaceVotes);
+  } while (std::ranges::any_of(peer_.node.dht().status().ranges, serves));
+  rest();
+}
+
+Task<> ReachWatch::spare_the_router() {
+  for (;;) {
+    co_await until_router_is_full(&peer_.runtime, &peer_.node, &peer_.knocks,
+                                  [this] { return peer_.router.hosts().has_value(); });
+    router_advice_ = fmt::format("{}. So it hands over its copies.", kRouterIsFull);
+    explain(*router_advice_);
+    TaskScope impatience;
+    impatience.spawn(rest_once_copies_have_gone());
+    const std::optional<std::string> refusal = co_await peer_.node.dht().leave(clock_.now() + kHandOverTime);
+    impatience.cancel_all();
+    if (!refusal) {
+      rest();
+      co_return;
+    }
+    router_advice_ = fmt::format("{}, and it cannot hand over its copies ({}).", kRouterIsFull, *refusal);
+    explain(*router_advice_);
+    co_await Sleep(clock_, kHandOverTime, kSlackOfChores);
+    router_advice_.reset();
   }
 }
 
@@ -256,14 +347,14 @@ void ReachWatch::act_on_verdict() {
       peer_.router.hosts() && judge_.has_doubts() && peer_.node.dht().gossip().unanswered_for() >= kUnanswered;
   if (peer_.door.is_open() && is_cut_off_by_router &&
       (!peer_.is_founding || peer_.node.dht().directory().has_routes())) {
-    peer_.restart({.stands_by = true});
+    restart_with(Cause::unreachable);
   } else if (peer_.door.is_open()) {
     peer_.node.dht().directory().declare_unreachable(verdict == Verdict::unreachable);
     if (verdict == Verdict::unreachable && handing_over_.size() == 0) {
       handing_over_.spawn(hand_over());
     }
-  } else if (verdict == (peer_.stands_by ? Verdict::reachable : Verdict::unreachable)) {
-    peer_.restart({.stands_by = !peer_.stands_by});
+  } else if (verdict == (stands_by() ? Verdict::reachable : Verdict::unreachable)) {
+    restart_with(stands_by() ? Cause::none : Cause::unreachable);
   } else if (verdict == Verdict::reachable) {
     peer_.door.open();
   }
@@ -276,7 +367,7 @@ Task<> ReachWatch::hand_over() {
     why_it_stays_.reset();
     why_it_stays_ = co_await peer_.node.dht().leave(deadline);
     if (!why_it_stays_) {
-      peer_.restart({.stands_by = true});
+      restart_with(Cause::unreachable);
       co_return;
     }
   }
@@ -297,7 +388,11 @@ void ReachWatch::explain_failure() {
                  .is_taken = peer_.router.is_port_taken()},
                 effect);
   // A newcomer is about to start again, and says it then.
-  if (advice != peer_.probes.reachability().explanation && (peer_.stands_by || peer_.door.is_open())) {
+  explain(router_advice_.value_or(advice), stands_by() || peer_.door.is_open());
+}
+
+void ReachWatch::explain(const std::string& advice, bool is_worth_a_warning) {
+  if (advice != peer_.probes.reachability().explanation && is_worth_a_warning) {
     peer_.runtime.log.warn(advice);
   }
   peer_.probes.note({false, advice});

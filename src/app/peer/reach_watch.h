@@ -23,11 +23,19 @@ struct Place {
   bool is_known() const { return advertise.host != 0; }
 };
 
+// Why a peer's node is a client on another port, until strangers reach the peer's own.
+struct Standby {
+  enum class Cause : uint8_t { none, unreachable, only_ipv6, only_tcp, full_router };
+
+  Cause cause = Cause::none;
+  // How long it last stayed away for a full router.
+  Duration rest{};
+};
+
 // How a peer goes on after it has ended one run of its node.
 struct NextRun {
   std::optional<Place> moved_to;
-  // Its node is a client on another port, until strangers reach the peer's own.
-  bool stands_by = false;
+  Standby standby;
   // See RefusalWatch.
   bool is_rejoining = false;
   // Its card lets it hold nothing, so it runs as a client from now on.
@@ -45,9 +53,11 @@ class ReachWatch {
     Router& router;
     Place place;
     std::vector<Address> contacts;
-    bool stands_by;
+    Standby standby;
     // A restart would cost it the right to found.
     bool is_founding;
+    // Null if it is to use UDP over IPv4 alone.
+    Dialer::Ipv6Lookup ipv6_host_of;
     // Gets what the operator must do for strangers to reach the peer, or nothing if they do.
     std::function<void(std::optional<std::string>)> advise;
     std::function<void(NextRun)> restart;
@@ -76,6 +86,15 @@ class ReachWatch {
   void act_on_verdict();
   void explain_failure();
   Task<> hand_over();
+  // None of these has answered.
+  void note_silence(const std::vector<Address>& helpers);
+  Task<> try_other_ways(std::vector<Address> helpers);
+  Task<> spare_the_router();
+  Task<> rest_once_copies_have_gone();
+  void rest() const;
+  bool stands_by() const { return peer_.standby.cause != Standby::Cause::none; }
+  void restart_with(Standby::Cause cause) const { peer_.restart({.standby = {cause, peer_.standby.rest}}); }
+  void explain(const std::string& advice, bool is_worth_a_warning = true);
 
   Peer peer_;
   Clock& clock_;
@@ -86,7 +105,10 @@ class ReachWatch {
   // Zero until the router has been asked in this run.
   Duration router_pause_{};
   Time router_asked_{};
+  // While its router is full, what the operator is told in place of all else.
+  std::optional<std::string> router_advice_;
   TaskScope handing_over_;
+  TaskScope trying_other_ways_;
   TaskScope tasks_;
 };
 

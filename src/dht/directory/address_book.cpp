@@ -162,7 +162,10 @@ std::optional<transport::Contact> AddressBook::long_shot() {
     pool.push_back(any_of(remembered_));
   }
   const std::optional<PeerInfo> missing = peers_.sample_missing();
-  if (missing && missing->address != peers_.self().address) {
+  // A large network's calls would fill the router of a peer that has left to spare it.
+  const bool is_spared =
+      missing && peers_.count() >= kLeastPeersForTeams && peers_.find(missing->id)->condition.leaving;
+  if (missing && !is_spared && missing->address != peers_.self().address) {
     pool.push_back(missing->address);
   }
   std::erase_if(pool, [this](Address address) { return peers_.at_address(address).has_value(); });

@@ -27,6 +27,18 @@ TEST(Invites, ThatRunOutAreReadWithOrWithoutTheirSponsorsId) {
   }
 }
 
+TEST(Invites, KeepTheIpv6HostsOfTheirContacts) {
+  for (const std::optional<members::Ticket>& ticket : {std::optional<members::Ticket>(), {members::Ticket()}}) {
+    Invite invite = kInvite;
+    invite.ticket = ticket;
+    invite.ipv6_hosts[invite.contacts.front()] = {0x20, 0x01, 0x0d, 0xb8};
+    const std::optional<Invite> parsed = Invite::parse(invite.text());
+    ASSERT_TRUE(parsed);
+    EXPECT_EQ(parsed->contacts, invite.contacts);
+    EXPECT_EQ(parsed->ipv6_hosts, invite.ipv6_hosts);
+  }
+}
+
 TEST(Invites, AnyTypoOrCutIsNoticed) {
   const std::string text = kInvite.text();
   for (size_t i = 0; i < text.size(); ++i) {
