@@ -38,3 +38,13 @@ An answer fills a tenth of its datagram, so further hits are free. We hoped that
 | the same, with a vote of 1 for recurring, not 0.3 | 4.34 | .899 | .952 |
 
 Photographs lose at most 0.1 points with 18 teams fewer, but synthetic images 1.2. So 128 stays. An original that is not among the first four is mostly not in the scanned cells at all, or not in the word.
+
+## Where the CPU goes
+
+400 peers on four cores, with the words of 1,440, answered 60 searches a second. Each took 20 ms and 209 datagrams, the idle cost included. By `perf`, in percent:
+
+| kernel | `dht` | `storage` | `transport`, the event loop and Asio | allocation | encryption | reading the clock | `search`, `vision` and `index` | the rest |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 27 | 15 | 13 | 13 | 4 | 4 | 3 | 8 | 13 |
+
+Beside the kernel's switch of tasks, no function has 3%. Planning, votes and verdicts are within the 8%, so we changed nothing in them. The rest mostly follows the number of messages.

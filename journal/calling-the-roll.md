@@ -75,6 +75,7 @@ A crowd that shares only a part gets the same roll, and only its leaders are rea
 One probe now goes to lookups that are full of all but equal, unread images. The test of [the first of two wrong answers](bugs/overlays-depend-on-what-was-read.md) then passed in one run of two, so both stay open. The second has a part of 12 descriptors, which too few lookups meet.
 
 With `mosaic load --sharing 0.15` a search now reads 5.8 and 6.1 records on two seeds, with a p99 of 21 and 22 ms. That **misses** the aim of five, and is more than the 5.1 to 5.4 before. The choice of lookups changed meanwhile, and we did not tell the two apart.
+Since [packed lookups call the roll](bugs/ordinary-searches-call-the-roll.md), it is 4.6 on two seeds (`bench/crowds.py --cases parts`), and that first test passes in 20 runs of 24.
 
 ## What it costs a filter
 

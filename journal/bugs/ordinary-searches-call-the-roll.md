@@ -48,6 +48,10 @@ The last had its own bug in store, since strangers reach it among 40,000 images.
 
 Among 1,080 images with the words of 360 peers, none of 368 ordinary searches called a roll. They read 3.2 records and 56 kB, where it had been 34 and a median of 273. All 366 searches among 6,000 edits had the original.
 
+Among 40,000 images none of 598 did, and they read 3.3 records, where it had been 23.
+
+**What it costs.** Among 1,200 edits of each of three photographs, the best came first in 73 and 70 of 120 searches, and in 71 and 73 before. In both runs one answer for the hardest photograph was now `partial`, and its searches read 59 and 75 records, not 48 and 59.
+
 **We first shipped the fourth row,** and 1 of 2,045 answers on three further seeds lacked the original. Thousands of edits are their own background, which halved the limit just where it mattered.
 With the last row, and a share of 5%, none of 2,959 lacked it, on that seed and two new ones. Their least shares were 4.5, 5.7 and 6.8%, so we took 4%. By `density_bench`, at 400 million 0.4 to 0.7% of heavy edits of photographs reach 5% by strangers alone, and 1.5 to 2.2% reach 3.3%.
 Such a roll costs a round. The rule is a threshold, so a query of which fewer than four lookups meet the crowd still depends on witnesses.
