@@ -77,6 +77,7 @@ void Channel::send(Contact to, Frame frame, std::string_view payload) {
     upload_limit_.add(to, frame, payload);
     return;
   }
+  upload_limit_.note_exempt(payload.size());
   add_to_batch(to.incarnation, sessions_.next_to(to.incarnation), frame, payload);
   if (frame.ends_burst != 0) {
     flush(to.address);

@@ -149,7 +149,7 @@ uint64_t Rpc::upload_limit() const { return parts_->channel.upload_limit().rate(
 Time Rpc::last_held_back() const { return parts_->channel.upload_limit().last_held_back(); }
 
 void Rpc::gauge_upload(std::function<void()> on_change) {
-  parts_->gauge.emplace(parts_->runtime, parts_->channel, parts_->caller, parts_->meter.line(), std::move(on_change));
+  parts_->gauge.emplace(parts_->runtime, parts_->channel, parts_->caller, parts_->meter, std::move(on_change));
 }
 
 void Rpc::limit_upload(uint64_t bytes_per_second) { parts_->channel.upload_limit().set_rate(bytes_per_second); }

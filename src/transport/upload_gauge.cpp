@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <functional>
-#include <limits>
 
 #include "runtime/bytes.h"
 #include "runtime/hash.h"
@@ -16,6 +15,11 @@ namespace {
 constexpr double kThinnestLine = 24'000;
 // More than a search or a publish sends.
 constexpr double kBulkBytes = 96'000;
+
+// Or a steady sender would ask again at once.
+constexpr double kHarmlessExcess = 1.25;
+// Beside more, a round a second is cheap, and a line may have become thinner.
+constexpr double kMostHarmless = 72'000;
 
 // One may be dead, or on this side of the line.
 constexpr size_t kWitnesses = 4;
@@ -55,14 +59,15 @@ std::optional<Duration> agreed_by(size_t enough, std::vector<Duration> delays) {
 
 }  // namespace
 
-UploadGauge::UploadGauge(Runtime& runtime, Channel& channel, Caller& caller, const LineQueue& line,
+UploadGauge::UploadGauge(Runtime& runtime, Channel& channel, Caller& caller, CongestionMeter& meter,
                          std::function<void()> on_change)
     : clock_(runtime.clock),
       log_(runtime.log),
       limit_(channel.upload_limit()),
       routes_(channel.routes()),
       caller_(caller),
-      line_(line),
+      line_(meter.line()),
+      pressure_(meter.pressure()),
       own_host_(channel.self().address.host),
       on_change_(std::move(on_change)) {
   channel.on_sent(std::bind_front(&UploadGauge::note_sent, this));
@@ -70,17 +75,19 @@ UploadGauge::UploadGauge(Runtime& runtime, Channel& channel, Caller& caller, con
 
 void UploadGauge::leak() {
   const Duration elapsed = clock_.now() - std::exchange(leaked_at_, clock_.now());
-  backlog_ = std::clamp<double>(backlog_ - (kThinnestLine * (elapsed / 1.0s)), 0.0, 1.5 * kBulkBytes);
+  harmless_ *= std::max(1 - (1.0 * elapsed / kLimitLife), 0.0);
+  backlog_ = std::clamp(backlog_ - (std::max(harmless_, kThinnestLine) * (1.0 * elapsed / 1s)), 0.0, 1.5 * kBulkBytes);
 }
 
 void UploadGauge::note_sent(Address to, size_t bytes) {
   receivers_[hash64(bytes_of(to.packed())) % receivers_.size()] = to;
   leak();
-  bytes_when_clear_ = backlog_ == 0 ? bytes_sent_ : bytes_when_clear_;
+  clear_ = backlog_ == 0 ? Moment{leaked_at_, bytes_sent_} : clear_;
   bytes_sent_ += bytes;
   backlog_ += static_cast<double>(bytes);
-  if (backlog_ > kBulkBytes && !ticker_.pending()) {
+  if (!ticker_.pending() && backlog_ > kBulkBytes) {
     ticker_.set(clock_.now(), [this] { tick(); });
+    lacks_distances_ |= line_.distances().size() < kAgreeingWitnesses;
     // A repair begins with more than a thin line's buffer holds, and can wait to learn whether the line is one.
     if (rate_ == 0 && clock_.now() >= asked_->at + kRoundGapWhileCalm) {
       limit_.pause_from(Priority::background);
@@ -92,6 +99,14 @@ void UploadGauge::note_sent(Address to, size_t bytes) {
 void UploadGauge::tick() {
   const Time now = clock_.now();
   leak();
+  if (pressure_.level() > 0) {
+    // In an overload of the network the door shortens the queues. Questions would add to it, and peers with a limit
+    // would be taken for slow ones.
+    set_rate(rate_before_ = 0);
+    enter(Phase::watching);
+    ticker_.set(now + kRoundGapWhileCalm, [this] { tick(); });
+    return;
+  }
   if (phase_ != Phase::watching && now > phase_began_ + kLongestQueue) {
     set_rate(rate_before_);
     enter(Phase::watching);
@@ -100,8 +115,8 @@ void UploadGauge::tick() {
     return;
   }
   // Paths that were first timed in this very bulk show their distance only after a pause.
-  if (phase_ == Phase::watching && line_.distances().size() < kAgreeingWitnesses &&
-      candidates().size() >= kAgreeingWitnesses && now >= asked_->at + kLongestQueue) {
+  if (lacks_distances_ && phase_ == Phase::watching && candidates().size() >= kAgreeingWitnesses) {
+    lacks_distances_ = false;
     pause_for(rate_);
     return;
   }
@@ -170,6 +185,10 @@ void UploadGauge::hear(Round& round, Address from, Duration distance, const std:
     judge(round);
     judged_ = round;
   }
+  // All that was sent before the pause has left the line, whether or not the answers agree.
+  if (phase_ == Phase::draining && round.at >= phase_began_ && round.delays.size() >= 2) {
+    enter(Phase::checking);
+  }
 }
 
 void UploadGauge::judge(const Round& round) {
@@ -181,34 +200,41 @@ void UploadGauge::judge(const Round& round) {
 }
 
 // The line has delivered what was sent between two rounds, or less if its buffer overflowed.
-double UploadGauge::delivered_before(const Round& round) const {
+std::optional<double> UploadGauge::delivered_before(const Round& round) const {
   const Duration between_exits = round.at + round.queue - judged_.at - judged_.queue;
-  return between_exits > kRoundGap / 2 ? per_second(round.bytes_before - judged_.bytes_before, between_exits)
-                                       : std::numeric_limits<double>::infinity();
+  return between_exits > kRoundGap / 2
+             ? std::optional(per_second(round.bytes_before - judged_.bytes_before, between_exits))
+             : std::nullopt;
 }
 
 void UploadGauge::watch(const Round& round) {
   if (round.queue < kNotableQueue) {
-    bytes_when_clear_ = round.bytes_before;
+    clear_ = {round.at, round.bytes_before};
     enter(Phase::watching);
-    if (rate_ > 0 && per_second(round.bytes_before - judged_.bytes_before, round.at - judged_.at) > rate_ / 2) {
+    const double sent = per_second(round.bytes_before - judged_.bytes_before, round.at - judged_.at);
+    if (rate_ == 0) {
+      harmless_ = std::clamp(kHarmlessExcess * sent, harmless_, kMostHarmless);
+    } else if (sent > rate_ / 2) {
       set_rate(rate_ * (1 + std::min(kGrowthStep * ++clear_rounds_, kMostGrowth)));
     }
     return;
   }
   const bool stands = judged_.queue >= kNotableQueue && round.at < judged_.at + (kRoundGap * 5 / 2);
-  if (!stands || judged_.bytes_before <= bytes_when_clear_ || round.at < heeds_queues_from_) {
+  if (!stands || judged_.bytes_before <= clear_.bytes_before || round.at < heeds_queues_from_) {
     return;
   }
-  // The earlier round's queue held no more than was sent before it.
-  const double carried =
-      std::min(delivered_before(round), per_second(judged_.bytes_before - bytes_when_clear_, judged_.queue));
+  // What was sent before the earlier round may all have been in its queue, or have kept the line busy all the time.
+  const uint64_t before = judged_.bytes_before - clear_.bytes_before;
+  const double most = per_second(before, judged_.queue);
+  const double least = per_second(before, judged_.at + judged_.queue - clear_.at);
+  const double carried = std::min(delivered_before(round).value_or(std::max(least, most / 4)), most);
   if (carried >= kThinnestLine) {
     pause_for(kShareOfTheLine * carried);
   }
 }
 
 void UploadGauge::pause_for(double rate) {
+  harmless_ = 0;
   rate_before_ = rate_;
   set_rate(rate);
   bytes_at_pause_ = bytes_sent_;
@@ -217,28 +243,17 @@ void UploadGauge::pause_for(double rate) {
 
 void UploadGauge::drain(const Round& round) {
   const bool was_busy = round.at < judged_.at + judged_.queue && judged_.at < phase_began_;
-  if (const double carried = delivered_before(round); was_busy && carried >= kThinnestLine) {
+  if (const double carried = delivered_before(round).value_or(0); was_busy && carried >= kThinnestLine) {
     set_rate(std::min(rate_, kShareOfTheLine * carried));
-  }
-  // All that was sent before the pause has left the line.
-  if (round.at >= phase_began_) {
-    enter(Phase::checking);
   }
 }
 
 void UploadGauge::check(const Round& round) {
   const Time now = clock_.now();
   // Heartbeats and votes do not pause.
-  if (round.queue < kNotableQueue ||
-      per_second(round.bytes_before - bytes_at_pause_, round.queue - kNotableQueue + 1us) > rate_) {
-    if (rate_before_ == 0 && rate_ > 0) {
-      log_.info(fmt::format("the line carries about {:.0f} kB a second, so uploads keep to that", rate_ / 1000));
-    }
-    bytes_when_clear_ = bytes_at_pause_;
-    clear_rounds_ = 0;
-    rest_ = {};
-    lapse_.set(now + kLimitLife, [this] { set_rate(rate_before_ = 0); });
-  } else {
+  const bool has_gone = round.queue < kNotableQueue ||
+                        per_second(round.bytes_before - bytes_at_pause_, round.queue - kNotableQueue + 1us) > rate_;
+  if (!has_gone) {
     // The queue is another's, or the path has become longer.
     for (auto& [address, witness] : witnesses_) {
       witness.way_out = witness.way_out ? std::optional(*witness.way_out + round.queue) : std::nullopt;
@@ -246,6 +261,16 @@ void UploadGauge::check(const Round& round) {
     rest_ = std::clamp(2 * rest_, kShortestRest, kLongestRest);
     heeds_queues_from_ = now + rest_;
     set_rate(rate_before_);
+  } else if (std::exchange(rest_, {}) > 0s) {
+    // Another's queue may have ended by chance. This peer's own will be back at once.
+    set_rate(rate_before_);
+  } else {
+    if (rate_before_ == 0 && rate_ > 0) {
+      log_.info(fmt::format("the line carries about {:.0f} kB a second, so uploads keep to that", rate_ / 1000));
+    }
+    clear_ = {round.at, bytes_at_pause_};
+    clear_rounds_ = 0;
+    lapse_.set(now + kLimitLife, [this] { set_rate(rate_before_ = 0); });
   }
   enter(Phase::watching);
 }

@@ -17,7 +17,7 @@ inline constexpr Method kTimeArrival{77, Priority::control};
 // unless the peer sends in bulk. See journal/upload-gauge.md.
 class UploadGauge {
  public:
-  UploadGauge(Runtime& runtime, Channel& channel, Caller& caller, const LineQueue& line,
+  UploadGauge(Runtime& runtime, Channel& channel, Caller& caller, CongestionMeter& meter,
               std::function<void()> on_change);
 
  private:
@@ -28,6 +28,10 @@ class UploadGauge {
     Incarnation run{};
     Time timed_at{};
     int misses = 0;
+  };
+  struct Moment {
+    Time at{};
+    uint64_t bytes_before = 0;
   };
   // A question to each of a few witnesses, at one moment.
   struct Round {
@@ -48,7 +52,7 @@ class UploadGauge {
   void ask();
   void hear(Round& round, Address from, Duration distance, const std::optional<Reply>& reply);
   void judge(const Round& round);
-  double delivered_before(const Round& round) const;
+  std::optional<double> delivered_before(const Round& round) const;
   void watch(const Round& round);
   void pause_for(double rate);
   void drain(const Round& round);
@@ -62,21 +66,25 @@ class UploadGauge {
   const Routes& routes_;
   Caller& caller_;
   const LineQueue& line_;
+  const Pressure& pressure_;
   const uint32_t own_host_;
   std::function<void()> on_change_;
 
   uint64_t bytes_sent_ = 0;
-  // What the thinnest line would still hold.
+  // In bytes a second: what the line has lately carried without a queue. It fades.
+  double harmless_ = 0;
+  // What has been sent beyond that, or beyond what the thinnest line carries.
   double backlog_ = 0;
   Time leaked_at_{};
   // When the line was last known to be empty.
-  uint64_t bytes_when_clear_ = 0;
+  Moment clear_;
 
   // A client that has just started has timed the path to hardly anybody else.
   std::array<Address, 16> receivers_{};
+  bool lacks_distances_ = false;
   std::map<Address, Witness> witnesses_;
   std::shared_ptr<Round> asked_ = std::make_shared<Round>();
-  Round judged_;
+  Round judged_{.at = clock_.now()};
   Phase phase_ = Phase::watching;
   Time phase_began_{};
   uint64_t bytes_at_pause_ = 0;

@@ -32,9 +32,21 @@ void UploadLimit::pause_from(std::optional<Priority> first) {
   }
 }
 
+void UploadLimit::note_exempt(size_t payload_bytes) {
+  // The debt is bounded, or a storm of votes would hold all else back long after it.
+  if (line_rate_ != 0 && line_rate_ == rate() && paid_at_ < clock_.now() + kLongWait) {
+    pay_for(payload_bytes);
+  }
+}
+
+void UploadLimit::pay_for(size_t payload_bytes) {
+  const uint64_t bytes = kIpAndUdpHeaderBytes + kMaxDatagramBytes - kFragmentBytes + payload_bytes;
+  paid_at_ = std::max<decltype(paid_at_)>(paid_at_, clock_.now() - kBurstTime) +
+             std::chrono::nanoseconds(rate() != 0 ? bytes * std::nano::den / rate() : 0);
+}
+
 void UploadLimit::release_due() {
   const Time now = clock_.now();
-  paid_at_ = std::max<decltype(paid_at_)>(paid_at_, now - kBurstTime);
   for (auto& queue : waiting_) {
     for (; !queue.empty() && !is_paused(queue.front().frame.priority); queue.pop_front()) {
       if (paid_at_ > now) {
@@ -45,8 +57,7 @@ void UploadLimit::release_due() {
         held_back_at_ = now;
       }
       if (now - queue.front().since < kLongestWait) {
-        const uint64_t bytes = kIpAndUdpHeaderBytes + kMaxDatagramBytes - kFragmentBytes + queue.front().payload.size();
-        paid_at_ += std::chrono::nanoseconds(rate() != 0 ? bytes * std::nano::den / rate() : 0);
+        pay_for(queue.front().payload.size());
         release_(queue.front());
       }
     }

@@ -41,11 +41,14 @@ class UploadLimit {
   }
   // The datagram is released now or later, or lost if too much is waiting.
   void add(Contact to, const Frame& frame, std::string_view payload);
+  // For a datagram to which it does not apply. That takes no part of a given rate, but the line carries it too.
+  void note_exempt(size_t payload_bytes);
   // How long the oldest datagram of the class has waited.
   Duration backlog(Priority priority) const;
 
  private:
   bool is_paused(Priority priority) const { return paused_from_ && priority >= *paused_from_; }
+  void pay_for(size_t payload_bytes);
   void release_due();
 
   Clock& clock_;

@@ -14,6 +14,7 @@ constexpr Method kHeartbeat{.id = 2, .priority = Priority::control};
 constexpr Method kStore{.id = 3, .priority = Priority::write};
 constexpr Method kPage{.id = 4, .priority = Priority::background};
 constexpr size_t kPageBytes = 200'000;
+constexpr Duration kStep = 10ms;
 constexpr double kMegabit = 125'000;
 
 // The first peer gauges its line. The others are 20 to 140 ms away, there and back.
@@ -69,7 +70,6 @@ class Gauge : public ::testing::Test {
     double share_stalled = 0;
   };
   Spell watch(Duration length, const std::function<void()>& at_each_step = [] {}) {
-    constexpr Duration kStep = 10ms;
     delivered = 0;
     Duration stalled{};
     for (Duration gone{}; gone < length; gone += kStep) {
@@ -78,6 +78,12 @@ class Gauge : public ::testing::Test {
       stalled += line().carry(Way::up, 0, {}, world.random()).value_or(1s) > 150ms ? kStep : 0ms;
     }
     return {static_cast<double>(delivered) / std::chrono::duration<double>(length).count(), 1.0 * stalled / length};
+  }
+
+  Duration time_limited_in(Duration length) {
+    Duration limited{};
+    watch(length, [&] { limited += home().upload_limit() != 0 ? kStep : 0ms; });
+    return limited;
   }
 
   simulated::World world{1};
@@ -153,6 +159,13 @@ TEST_F(Gauge, FollowsALineThatChangesAndLapsesAfterTheBulk) {
   EXPECT_EQ(home().upload_limit(), 0);
 }
 
+TEST_F(Gauge, NoticesThatAFastLineHasBecomeThin) {
+  upload_to_all();
+  world.run_for(10s);
+  thin_line(kMegabit);
+  EXPECT_LT(watch(30s).share_stalled, 0.2);
+}
+
 TEST_F(Gauge, KeepsToALowerLimitThatWasGiven) {
   thin_line(kMegabit);
   home().limit_upload(2 * kMegabit);
@@ -167,12 +180,18 @@ TEST_F(Gauge, AsksNothingUnlessThePeerSendsInBulk) {
   upload_to_all(10'000, 4s);
   world.run_for(60s);
   EXPECT_EQ(questions(), 0);
+  bulk.cancel_all();
 
+  // A steady sender asks only now and then, and a busy one once a second.
+  upload_to_all(1'000, 150ms);
+  world.run_for(60s);
+  const uint64_t while_steady = questions();
+  EXPECT_GT(while_steady, 0);
+  EXPECT_LE(while_steady, 60);
   line().set_quality({});
   upload_to_all();
   world.run_for(60s);
-  EXPECT_GT(questions(), 0);
-  EXPECT_LE(questions(), 4 * 62);
+  EXPECT_LE(questions() - while_steady, 4 * 62);
   EXPECT_FALSE(was_limited);
 }
 
@@ -191,12 +210,9 @@ TEST_F(Gauge, IgnoresAQueueOnTheWayIn) {
   line().set_quality({.bytes_per_second_down = kMegabit, .longest_queue = 1s});
   upload_to_all();
   bulk.spawn(keep_calling(0, 1, kPage, 0));
-  // At first it cannot tell the two ways apart, and pauses once.
-  world.run_for(10s);
-  EXPECT_EQ(home().upload_limit(), 0);
-  was_limited = false;
-  world.run_for(3min);
-  EXPECT_FALSE(was_limited);
+  // A new witness's first answer cannot tell the two ways apart, and may cost a pause.
+  const Duration limited = time_limited_in(3min);
+  EXPECT_LT(limited, 2s);
 }
 
 TEST_F(Gauge, IgnoresStarvedMachines) {
@@ -214,11 +230,9 @@ TEST_F(Gauge, LetsGoOfADelayThatOutlastsItsPause) {
   upload_to_all();
   world.run_for(5s);
   line().set_quality({.delay = 200ms});
-  world.run_for(5s);
-  EXPECT_TRUE(std::exchange(was_limited, false));
-  EXPECT_EQ(home().upload_limit(), 0);
-  world.run_for(3min);
-  EXPECT_FALSE(was_limited);
+  const Duration limited = time_limited_in(3min);
+  EXPECT_GT(limited, 0s);
+  EXPECT_LT(limited, 2s);
 }
 
 TEST_F(Gauge, KeepsSendingBesideAnotherUpload) {
@@ -234,6 +248,23 @@ TEST_F(Gauge, KeepsSendingBesideAnotherUpload) {
   const Spell spell = watch(2min, top_up);
   // Without a limit, its 210 kB in flight take about 400 ms.
   EXPECT_GT(spell.delivered_a_second, 400'000);
+}
+
+TEST_F(Gauge, LeavesAnOverloadOfTheNetworkToTheDoor) {
+  thin_line(kMegabit);
+  upload_to_all();
+  world.run_for(10s);
+  ASSERT_GT(home().upload_limit(), 0);
+  const auto overload = [this] {
+    std::for_each(peers.begin() + 1, peers.end(), [](Rpc& peer) { peer.note_wait(300ms); });
+  };
+  watch(5s, overload);
+  const uint64_t asked = questions();
+  watch(10s, overload);
+  EXPECT_EQ(home().upload_limit(), 0);
+  EXPECT_EQ(questions(), asked);
+  world.run_for(1min);
+  EXPECT_LT(watch(30s).share_stalled, 0.03);
 }
 
 TEST_F(Gauge, OutlivesItsWitnesses) {
