@@ -166,7 +166,7 @@ bool Finisher::begin_cleanup(ImageId id) {
   if (is_held_back ? urgent_cleanup_.has_value() : workers_.size() >= workers_allowed()) {
     return false;
   }
-  if (is_held_back && !visits_.contains(id)) {
+  if (is_held_back) {
     errands_.spawn(clean_up_urgently(id));
   } else {
     check_later(id, 0s);
@@ -177,6 +177,10 @@ bool Finisher::begin_cleanup(ImageId id) {
 
 Task<> Finisher::clean_up_urgently(ImageId id) {
   urgent_cleanup_ = id;
+  // The check of its publish may have come first. That visit's further writes are urgent too.
+  while (visits_.contains(id)) {
+    co_await Sleep(runtime_.clock, kErrandPause);
+  }
   co_await visit(id);
   urgent_cleanup_.reset();
 }
