@@ -84,6 +84,7 @@ class Batch {
     bytes_.append(entry.name).append(entry.value);
   }
   void add(const Batch& other) { bytes_ += other.bytes_; }
+  void reserve(size_t bytes) { bytes_.reserve(bytes); }
 
   Iterator begin() const { return Iterator(bytes_); }
   static std::default_sentinel_t end() { return {}; }

@@ -79,6 +79,8 @@ std::string to_wire(const Batch& batch) {
 
 std::optional<Batch> batch_from_wire(std::string_view bytes) {
   Batch batch;
+  // A posting's entry grows by half.
+  batch.reserve(bytes.size() * 3 / 2);
   Entry entry;
   std::string name;
   for (ByteReader reader(bytes); !reader.done();) {

@@ -380,6 +380,13 @@ std::optional<Posting> DiskStore::find_posting(dht::Key word, PostingId id) {
   return parts_->contents.settle_damage(*list) ? list->find(id) : posting;
 }
 
+std::optional<dht::Version> DiskStore::deletion_of(dht::Key word, PostingId id) {
+  const PostingList* list = parts_->contents.list(word);
+  const std::optional<Posting> found =
+      list != nullptr && list->may_have_tombstone_of(id.image) ? find_posting(word, id) : std::nullopt;
+  return found && !found->value ? std::optional(found->version) : std::nullopt;
+}
+
 StoreTotals DiskStore::totals() const {
   StoreTotals totals = parts_->totals;
   for (const auto& [word, list] : parts_->contents.lists()) {

@@ -105,6 +105,8 @@ class DiskStore final : public dht::Store {
   std::vector<PostingId> newest_tombstones(dht::Key word, size_t count);
   // The posting or its tombstone.
   std::optional<Posting> find_posting(dht::Key word, PostingId id);
+  // The version of its tombstone, unless a posting has superseded that. It searches no run that has no tombstones.
+  std::optional<dht::Version> deletion_of(dht::Key word, PostingId id);
 
   StoreTotals totals() const;
 

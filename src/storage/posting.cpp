@@ -85,6 +85,7 @@ std::optional<dht::Batch> with_codes_in_full(const dht::Batch& batch) {
   unpacker.finish();
 
   dht::Batch full;
+  full.reserve(batch.bytes().size() + (count * sizeof(vision::Code) / 2));
   for (auto next = all.begin(); dht::Entry entry : batch) {
     if (has_packed_code(entry)) {
       entry.value = next->is_sound ? bytes_of(next->value) : entry.value;

@@ -149,6 +149,14 @@ std::optional<Posting> PostingList::find(PostingId id) const {
   return posting_of(found.row(), found.place.kind());
 }
 
+bool PostingList::may_have_tombstone_of(dht::Key image) const {
+  const HashedImage hashed(image);
+  // A damaged filter may have lost the image.
+  return std::ranges::any_of(runs_, [&](const Run* run) {
+    return run->row_count(RowKind::tombstone) > 0 && (run->may_hold(hashed) || run->damaged());
+  });
+}
+
 bool PostingList::scan(IdBound from, RowChoice choice, const std::function<bool(const Row&, RowKind)>& visit) {
   // The visitor may read the store, and so discard damaged runs: these copies keep them alive.
   const std::vector<std::shared_ptr<Segment>> segments = segments_;

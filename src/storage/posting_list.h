@@ -39,6 +39,7 @@ class PostingList {
   bool wants_cells() const { return !has_cells_ && (searched_ || searched_before_); }
   void fill_cells();
   std::optional<Posting> find(PostingId id) const;
+  bool may_have_tombstone_of(dht::Key image) const;
   // Visits rows in order from `from`, until the visitor returns false or damage turns up. True if it reached the end.
   bool scan(IdBound from, RowChoice choice, const std::function<bool(const Row&, RowKind)>& visit);
   dht::Digest digest(IdSpan span, Expiry expiry);

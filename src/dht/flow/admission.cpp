@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numbers>
 #include <random>
+#include <utility>
 
 namespace mosaic::dht {
 namespace {
@@ -34,6 +35,8 @@ constexpr Duration kTimeForAFloodToShow = 1s;
 // Writes wait while a search would notice them: at this congestion, or at a part of it if several run.
 constexpr Duration kQueueForOneWrite = 20ms;
 constexpr Duration kQueueForManyWrites = 3ms;
+// Where there has been no search for so long, several may have as long a queue as one.
+constexpr Duration kUnsearchedAfter = 10s;
 
 // A search passes its own peer's queue four times, and a publish about eight.
 constexpr Duration kLagOfASearch = 250ms;
@@ -133,9 +136,21 @@ bool Admission::pay_for_confirming() {
          rpc_.retries().spend(transport::RetryAccount::Odds::poor, static_cast<int>(peer_count() / 4));
 }
 
-bool Admission::is_quiet_enough_beside(size_t writes) const {
-  return writes == 0 ||
-         rpc_.congestion() <= std::max(kQueueForOneWrite / static_cast<int64_t>(writes), kQueueForManyWrites);
+bool Admission::has_searches() {
+  if (std::exchange(noted_search_traffic_, search_traffic()) != search_traffic()) {
+    searched_until_ = clock_.now() + kUnsearchedAfter;
+  }
+  return clock_.now() < searched_until_;
+}
+
+bool Admission::is_quiet_enough_beside(size_t writes) {
+  const int64_t sharing = has_searches() ? static_cast<int64_t>(writes) : 1;
+  return writes == 0 || rpc_.congestion() <= std::max(kQueueForOneWrite / sharing, kQueueForManyWrites);
+}
+
+bool Admission::has_memory_for_write(double client_share) const {
+  return is_within(std::clamp(window_.ended_in_a_second(), kMaxWrites, kMaxQuickWrites), writes_in_flight(),
+                   client_share);
 }
 
 Time Admission::last_moment_to_write(Time deadline) const {
@@ -149,7 +164,7 @@ Task<Ticket> Admission::admit_write(Time deadline, double client_share) {
 }
 
 Task<Ticket> Admission::wait_for_room(Time deadline, double client_share) {
-  if (!is_within(kMaxWrites, writes_in_flight(), client_share)) {
+  if (!has_memory_for_write(client_share)) {
     co_return Ticket::refused(kTooManyWrites);
   }
   if (fills_upload(part_of(writes_in_flight(), client_share), kBytesPerSecondOfAPublish)) {
@@ -185,7 +200,7 @@ Task<Ticket> Admission::wait_for_room(Time deadline, double client_share) {
 bool Admission::holds_background_back() const { return rpc_.pressure().background_gap() > kNotableGap; }
 
 Task<Ticket> Admission::admit_removal(Time deadline, double client_share) {
-  if (!is_within(kMaxWrites, writes_in_flight(), client_share)) {
+  if (!has_memory_for_write(client_share)) {
     co_return Ticket::refused(kTooManyWrites);
   }
   const Ticket waiting = Ticket::counted_in(waiting_removals_);

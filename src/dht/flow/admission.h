@@ -21,6 +21,8 @@ class Admission {
  public:
   // Publishes, removals and audits together, whether they run or wait at the door. Each holds about 100 KB.
   static constexpr size_t kMaxWrites = 128;
+  // Up to here, as many as have ended in the last second. Each waits for three syncs in a row, wherever it runs.
+  static constexpr size_t kMaxQuickWrites = 512;
 
   struct Counters {
     uint64_t searches_admitted = 0;
@@ -67,7 +69,10 @@ class Admission {
   double draw_lot(double client_share);
   // The steps by which this peer's own lag is more than a request bears.
   double lag_beyond(Duration bearable) const;
-  bool is_quiet_enough_beside(size_t writes) const;
+  // Whether this peer has made or served any of late.
+  bool has_searches();
+  bool is_quiet_enough_beside(size_t writes);
+  bool has_memory_for_write(double client_share) const;
   Time last_moment_to_write(Time deadline) const;
   // Zero once the level has taken over.
   Duration queue_of_a_new_flood() const;
@@ -88,6 +93,8 @@ class Admission {
   size_t removals_ = 0;
   size_t waiting_removals_ = 0;
   WriteWindow window_;
+  uint64_t noted_search_traffic_ = 0;
+  Time searched_until_ = Time::min();
   uint64_t upload_bytes_per_second_ = 0;
   uint64_t relayed_bytes_per_second_ = 0;
   Counters counters_;

@@ -1,6 +1,7 @@
 #include "dht/flow/write_window.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace mosaic::dht {
 namespace {
@@ -29,6 +30,10 @@ double WriteWindow::first_size() const {
   return static_cast<double>(std::clamp<size_t>(kFirstOfAllPeers / pressure_.peer_count(), 2, most_at_first_));
 }
 
+double WriteWindow::fading_ends() const {
+  return ends_ * std::exp(std::chrono::duration<double>(last_end_ - clock_.now()).count());
+}
+
 bool WriteWindow::has_room(size_t running, Duration waited_in_calm) const {
   if (running == 0) {
     return clock_.now() >= rests_until_;
@@ -43,6 +48,8 @@ void WriteWindow::note_end(Time admitted_at, size_t running, size_t waiting) {
   opened_by_ = std::clamp(opened_by_ + (pressure_.on_publishes() > 0 ? -1 : 1), 0.0, 2 * others);
 
   const Time now = clock_.now();
+  ends_ = fading_ends() + 1;
+  last_end_ = now;
   if (now - admitted_at < kSlow / 2) {
     limit_ += kLimitForEachQuick;
   } else if (now - admitted_at > kSlow && admitted_at >= limited_at_) {

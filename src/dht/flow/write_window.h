@@ -18,8 +18,11 @@ class WriteWindow {
   bool has_room(size_t running, Duration waited_in_calm) const;
   // `running` includes the one that ends.
   void note_end(Time admitted_at, size_t running, size_t waiting);
+  // Roughly, of late.
+  size_t ended_in_a_second() const { return static_cast<size_t>(fading_ends()); }
 
  private:
+  double fading_ends() const;
   double first_size() const;
 
   const Clock& clock_;
@@ -31,6 +34,8 @@ class WriteWindow {
   double limit_ = 0;
   Time limited_at_ = Time::min();
   Time rests_until_ = Time::min();
+  double ends_ = 0;
+  Time last_end_{};
 };
 
 }  // namespace mosaic::dht

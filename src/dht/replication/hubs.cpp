@@ -17,6 +17,9 @@ namespace {
 
 constexpr size_t kLargestShareBytes = size_t{64} * 1024;
 constexpr size_t kFullCollectionBytes = size_t{512} * 1024;
+// A peer is its own hub once it collects about six publishes, and a datagram for each first holder.
+constexpr size_t kLeastBulkBytes = size_t{128} * 1024;
+constexpr size_t kBulkBytesForEachTeam = 1024;
 constexpr size_t kMaxBytesHeld = size_t{2} << 20;
 // A hub with an upload limit holds only what it can send in a quarter of a second.
 constexpr uint64_t kCollectionsInASecond = 4;
@@ -132,10 +135,41 @@ Hubs::Hubs(Context& context, Writer& writer, const Admission& admission)
 
 Task<WriteResult> Hubs::write(Batch batch, WriteOptions options) {
   const Schedule schedule(context_);
-  if (context_.directory.peer_count() < context_.options.hubs_from_peers || writer_.is_hurried() ||
-      (options.deadline < context_.now() + 2 * (schedule.usual_time + kRoundTrip) && !context_.rpc.is_congested())) {
-    co_return co_await writer_.write(std::move(batch), std::move(options), {});
+  const auto bytes = std::make_shared<const size_t>(batch.bytes().size());
+  const bool has_time =
+      !writer_.is_hurried() &&
+      (options.deadline >= context_.now() + 2 * (schedule.usual_time + kRoundTrip) || context_.rpc.is_congested());
+  if (has_time && !options.background && !batch.empty() && joins_bulk(bytes)) {
+    co_return co_await collect_here(std::move(batch), std::move(options));
   }
+  if (has_time && context_.directory.peer_count() >= context_.options.hubs_from_peers) {
+    co_return co_await write_in_shares(std::move(batch), std::move(options));
+  }
+  co_return co_await writer_.write(std::move(batch), std::move(options), {});
+}
+
+bool Hubs::joins_bulk(const std::shared_ptr<const size_t>& bytes) {
+  const Schedule schedule(context_);
+  own_bytes_.emplace_back(context_.now(), bytes);
+  while (own_bytes_.front().first < context_.now() - schedule.hold) {
+    own_bytes_.pop_front();
+  }
+  const size_t least = std::max(kLeastBulkBytes, schedule.teams * kBulkBytesForEachTeam);
+  size_t sum = 0;
+  for (auto own = own_bytes_.rbegin(); own != own_bytes_.rend() && sum < least; ++own) {
+    const std::shared_ptr<const size_t> unfinished = own->second.lock();
+    sum += unfinished ? *unfinished : 0;
+  }
+  return least <= kFullCollectionBytes && sum >= least && *bytes < least;
+}
+
+Task<WriteResult> Hubs::collect_here(Batch batch, WriteOptions options) {
+  const wire::WriteReply::Outcome outcome = co_await collect(&batch, checksums_of(batch), options.deadline);
+  co_return co_await writer_.write(Writer::unsaved_of(batch, outcome), std::move(options), {.haste = Haste::crowded});
+}
+
+Task<WriteResult> Hubs::write_in_shares(Batch batch, WriteOptions options) {
+  const Schedule schedule(context_);
   std::map<size_t, Batch> shares;
   const RouteTable& routes = context_.directory.routes();
   for (const Entry& entry : batch) {
@@ -254,15 +288,20 @@ Task<WriteResult> Hubs::write_share(size_t zone, Batch batch, WriteOptions optio
 }
 
 Task<wire::WriteReply::Outcome> Hubs::take(wire::HubWrite request) {
-  wire::WriteReply::Outcome outcome;
   const std::optional<Batch> batch = batch_from_wire(request.entries());
   const uint64_t upload = admission_.upload_limit();
   const size_t room = upload == 0 ? kMaxBytesHeld : std::min(kMaxBytesHeld, upload / kCollectionsInASecond);
   if (!batch || batch->empty() || batch->bytes().size() > kLargestShareBytes ||
       bytes_held_ + batch->bytes().size() > room) {
-    co_return outcome;
+    co_return wire::WriteReply::Outcome();
   }
-  const Batch checked = with_checksums(*batch, request.checksums());
+  wire::WriteReply::Outcome outcome = co_await collect(&*batch, request.checksums(), Time::max());
+  outcome.set_hash_of_unsaved(hash64(Writer::unsaved_of(*batch, outcome).bytes()));
+  co_return outcome;
+}
+
+Task<wire::WriteReply::Outcome> Hubs::collect(const Batch* batch, std::string checksums, Time deadline) {
+  const Batch checked = with_checksums(*batch, checksums);
   if (!open_) {
     open_ = std::make_shared<Collection>(Schedule(context_), context_.now());
   }
@@ -282,14 +321,18 @@ Task<wire::WriteReply::Outcome> Hubs::take(wire::HubWrite request) {
   } else {
     closing_.set(collection->closing_time(), [this] { close(); });
   }
+  Timer giving_up(context_.clock());
+  if (deadline != Time::max()) {
+    giving_up.set(deadline, [&sender] { sender->answered.set(); });
+  }
   co_await sender->answered.future();
+  wire::WriteReply::Outcome outcome;
   outcome.set_status(wire::WriteReply::SAVED);
   for (const Entry& entry : *batch) {
     if (const Collection::UnderKey& under = collection->keys.at(entry.key); under.saved < under.senders.size()) {
       outcome.add_unsaved_keys(static_cast<uint64_t>(entry.key));
     }
   }
-  outcome.set_hash_of_unsaved(hash64(Writer::unsaved_of(*batch, outcome).bytes()));
   co_return outcome;
 }
 

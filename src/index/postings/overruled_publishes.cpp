@@ -16,8 +16,8 @@ bool predates_rebuild_of_record(const dht::RouteTable& routes, const storage::Po
 // The route may be late too, and two recoveries can reach one era. Only within an epoch does a higher version prove
 // that a removal came after the publish.
 bool is_deleted_in_later_epoch(storage::DiskStore& store, dht::Key word, const storage::Posting& posting) {
-  const std::optional<storage::Posting> stored = store.find_posting(word, posting.id);
-  return stored && !stored->value && dht::epoch_of(stored->version) > dht::epoch_of(posting.version);
+  const std::optional<dht::Version> deletion = store.deletion_of(word, posting.id);
+  return deletion && dht::epoch_of(*deletion) > dht::epoch_of(posting.version);
 }
 
 }  // namespace

@@ -44,6 +44,16 @@ class HubNetwork : public TestNetwork {
     return write_datagrams() - before;
   }
 
+  // The same, from one peer and at once.
+  uint64_t write_in_bulk(TestPeer& through, bool through_hubs) {
+    const uint64_t before = write_datagrams();
+    for (size_t i = 0; i < 200; ++i) {
+      start_write(through, spread_over_ring(100), through_hubs);
+    }
+    finish_writes();
+    return write_datagrams() - before;
+  }
+
   size_t count(WriteResult::Status status) const { return std::ranges::count(results, status, &WriteResult::status); }
 
   uint64_t total(uint64_t HubCounters::* counter) {
@@ -99,6 +109,26 @@ TEST(Hubs, HalveTheDatagramsOfWideWritesEvenIfSomeCalendarsAreWrong) {
   EXPECT_LT(network.write_from_many(true), direct / 2);
   EXPECT_EQ(network.count(saved), 200);
   EXPECT_EQ(network.total(&HubCounters::shares_unsaved), 0);
+}
+
+TEST(Hubs, OfABulkWriterAreThatPeerItself) {
+  HubNetwork network(100);
+  TestPeer& writer = network.peers[0];
+  const uint64_t direct = network.write_in_bulk(writer, false);
+  EXPECT_LT(network.write_in_bulk(writer, true), direct * 2 / 3);
+  EXPECT_EQ(network.count(saved), 400);
+  EXPECT_GT(writer.dht().hub_counters().collections, 0);
+  // Only the first few went to the three zones' hubs.
+  EXPECT_LT(network.total(&HubCounters::shares_saved), 200);
+}
+
+TEST(Hubs, OfABulkWriterCallNothingSavedThatAHolderLacks) {
+  HubNetwork network(3);
+  network.holders(Key{}).back()->running->store.full = true;
+  const Time began = network.world.now();
+  network.write_in_bulk(*network.holders(Key{}).front(), true);
+  EXPECT_EQ(network.count(busy), 200);
+  EXPECT_LT(network.world.now() - began, 11s);
 }
 
 TEST(Hubs, HoldALoneWriteOnlyBriefly) {

@@ -64,6 +64,40 @@ TEST_F(AdmissionTest, SlowWritesLetFewerInUntilQuickOnesFollow) {
   EXPECT_EQ(run_all_that_enter(1s), Admission::kMaxWrites);
 }
 
+TEST_F(AdmissionTest, MoreWritesGetInOnlyWhileTheyEndQuickly) {
+  const auto last_of_ten_rounds = [this](Duration each_takes) {
+    std::vector<Ticket> running;
+    for (int round = 0; round < 10; ++round) {
+      running.clear();
+      while (Ticket ticket = world.run(admission.admit_write(host.clock().now()))) {
+        running.push_back(std::move(ticket));
+      }
+      world.run_for(each_takes);
+    }
+    return running.size();
+  };
+  EXPECT_EQ(last_of_ten_rounds(300ms), Admission::kMaxQuickWrites);
+  world.run_for(5s);
+  EXPECT_LT(last_of_ten_rounds(4s), Admission::kMaxWrites * 5 / 4);
+}
+
+TEST_F(AdmissionTest, WritesYieldToAShortQueueOnlyWhileThereAreSearches) {
+  std::vector<Ticket> running;
+  while (running.size() < 10) {
+    running.push_back(world.run(admission.admit_write(Time::max())));
+  }
+  const auto enters_beside = [this](Duration queue) {
+    queue_stands(queue, 1s);
+    return static_cast<bool>(world.run(admission.admit_write(host.clock().now())));
+  };
+  EXPECT_TRUE(enters_beside(10ms));
+  EXPECT_FALSE(enters_beside(30ms));
+  EXPECT_TRUE(world.run(admission.admit_search()));
+  EXPECT_FALSE(enters_beside(10ms));
+  world.run_for(10s);
+  EXPECT_TRUE(enters_beside(10ms));
+}
+
 TEST_F(AdmissionTest, InALargeNetworkABulkOfWritesGetsInOnceTheFirstFewHaveMadeNoQueue) {
   rpc.set_peer_count(60'000);
   std::vector<Ticket> running;
@@ -177,6 +211,7 @@ TEST_F(AdmissionTest, ASecondWriteDoesNotWaitForTheFirst) {
 }
 
 TEST_F(AdmissionTest, FurtherWritesWaitWhileSearchesAndTheFirstWritesPass) {
+  EXPECT_TRUE(world.run(admission.admit_search()));
   queue_stands(15ms, 1s);
   const Ticket first = world.run(admission.admit_write(Time::max()));
   const Ticket second = world.run(admission.admit_write(Time::max()));
