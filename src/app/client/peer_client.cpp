@@ -277,17 +277,24 @@ Json PeerClient::whole_page(const std::string& target) {
   }
 }
 
-Json PeerClient::all_pages(std::vector<Parameter> parameters, size_t most) {
+bool PeerClient::visit_pages(std::vector<Parameter> parameters, const std::function<bool(const Json&)>& visit) {
   parameters.emplace_back("after", std::nullopt);
-  std::vector<Json> all;
   do {
     const Json page = whole_page(with_parameters("/v1/listings", parameters));
-    all.insert(all.end(), page.at("listings").begin(), page.at("listings").end());
-    if (all.size() > most) {
-      return nullptr;
+    if (!std::all_of(page.at("listings").begin(), page.at("listings").end(), visit)) {
+      return false;
     }
     parameters.back() = {"after", page.at("next").get<std::string>()};
   } while (parameters.back().value);
+  return true;
+}
+
+Json PeerClient::all_pages(std::vector<Parameter> parameters) {
+  std::vector<Json> all;
+  visit_pages(std::move(parameters), [&](const Json& item) {
+    all.push_back(item);
+    return true;
+  });
   std::ranges::sort(
       all, [](const Json& a, const Json& b) { return std::tie(a["name"], a["id"]) < std::tie(b["name"], b["id"]); });
   return all;

@@ -88,8 +88,10 @@ class PeerClient {
   Json listings(const std::string& name, const std::string& publisher = "");
   // The same, however the name's accents are spelled.
   Json listings_named_like(const std::string& name, const std::string& publisher = "");
-  // All pages of /v1/listings. Null, as soon as that is known, if they have more than `most`.
-  Json all_pages(std::vector<Parameter> parameters, size_t most = SIZE_MAX);
+  // The items of /v1/listings, by name.
+  Json all_pages(std::vector<Parameter> parameters);
+  // The same in no order, for as long as `visit` returns true. Returns whether it always did.
+  bool visit_pages(std::vector<Parameter> parameters, const std::function<bool(const Json&)>& visit);
   // What the image's record says of the peer's publisher: the answer of /v1/images/ID/mine.
   Json own_record(const std::string& id, const std::string& name = "");
 

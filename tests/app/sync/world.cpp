@@ -187,7 +187,7 @@ void World::sync_as_earlier_version(int folder) {
   network_ = std::move(without_notes);
 }
 
-World::Attempt World::attempt(const Action& action, const Holdings& holdings, const GivenTexts& given) {
+World::Attempt World::attempt(const Action& action, Holdings& holdings, const GivenTexts& given) {
   Attempt sync;
   std::set<std::string> unread;
   for (const auto& [name, pages] : disk_[action.folder]) {
@@ -223,7 +223,9 @@ void World::sync(const Action& action) {
   if (action.gives_text) {
     given[clock_ % 2] = clock_ % 5 > 0 ? fmt::format("G{}", clock_) : "";
   }
+  const Holdings before = network_;
   const Attempt sync = attempt(action, network_, given);
+  promise(network_ == before, "planning changed the holdings");
   is_overruled_ |= sync.run.is_vouched_for() && action.replace;
   release_texts_of_whole_documents(sync);
   for (const auto& [file, doubts] : sync.plan.doubts) {

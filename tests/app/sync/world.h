@@ -76,7 +76,7 @@ class World final : public PlainLikeness {
   void sync_as_earlier_version(int folder);
   void sync(const Action& action);
   void release_texts_of_whole_documents(const Attempt& sync);
-  Attempt attempt(const Action& action, const Holdings& holdings, const GivenTexts& given);
+  Attempt attempt(const Action& action, Holdings& holdings, const GivenTexts& given);
   void check_nothing_is_lost(const Attempt& sync, const Holdings& now) const;
   void check_nothing_returns(const Attempt& sync, const Holdings& now) const;
   void check_skips(const Attempt& sync, const Holdings& after);

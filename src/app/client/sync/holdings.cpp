@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runtime/check.h"
+
 namespace mosaic::app::client::sync {
 
 bool Note::is_claimed_by(Collection one) const {
@@ -15,6 +17,27 @@ void Note::pass_to_claimant() {
     place = next->place;
     subfolders.clear();
   }
+}
+
+Holdings::Rehearsal::Rehearsal(Holdings& holdings) : holdings_(holdings) {
+  check(!holdings_.originals_, "rehearsals do not nest");
+  holdings_.originals_.emplace();
+}
+
+Holdings::Rehearsal::~Rehearsal() {
+  for (const auto& [key, original] : *holdings_.originals_) {
+    if (original) {
+      holdings_.entries_.find(key)->second = std::move(*original);
+    } else {
+      holdings_.entries_.erase(key);
+      auto& names = holdings_.names_of_.at(key.image);
+      names.erase(key.name);
+      if (names.empty()) {
+        holdings_.names_of_.erase(key.image);
+      }
+    }
+  }
+  holdings_.originals_.reset();
 }
 
 const Entry& Holdings::at(Key key) const {
@@ -33,8 +56,10 @@ Entries Holdings::named(NameTag name) const {
 
 Entries Holdings::of(ImageId image) const {
   Entries found;
-  for (auto pair = by_image_.lower_bound({image, {}}); pair != by_image_.end() && pair->first == image; ++pair) {
-    found.push_back(&at({pair->second, image}));
+  if (const auto names = names_of_.find(image); names != names_of_.end()) {
+    for (const NameTag name : names->second) {
+      found.push_back(&at({name, image}));
+    }
   }
   return found;
 }
@@ -48,8 +73,12 @@ uint64_t Holdings::first_noted(ImageId image) const {
 }
 
 Entry& Holdings::edit(Key key) {
-  by_image_.emplace(key.image, key.name);
-  return entries_.try_emplace(key, Entry{.key = key}).first->second;
+  names_of_[key.image].insert(key.name);
+  const auto [found, is_new] = entries_.try_emplace(key, Entry{.key = key});
+  if (originals_ && !originals_->contains(key)) {
+    originals_->emplace(key, is_new ? nullptr : std::make_shared<Entry>(found->second));
+  }
+  return found->second;
 }
 
 void Holdings::put(Key key, Listing listing) {

@@ -3,7 +3,11 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/container/flat_set.hpp>
+#include <boost/container/small_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
@@ -126,6 +130,18 @@ using Entries = std::vector<const Entry*>;
 
 class Holdings {
  public:
+  // Takes back, when it ends, all that was changed meanwhile. A copy of a large catalogue would take gigabytes.
+  class [[nodiscard]] Rehearsal {
+   public:
+    explicit Rehearsal(Holdings& holdings);
+    Rehearsal(const Rehearsal&) = delete;
+    Rehearsal& operator=(const Rehearsal&) = delete;
+    ~Rehearsal();
+
+   private:
+    Holdings& holdings_;
+  };
+
   const std::map<Key, Entry>& all() const { return entries_; }
   // Without a listing, an ending or a note if nothing is known.
   const Entry& at(Key key) const;
@@ -139,11 +155,19 @@ class Holdings {
   void mark_ended_withdrawn(Key key) { edit(key).ended_withdrawn = true; }
   void note(Key key, const Note& note);
 
+  bool operator==(const Holdings&) const = default;
+
  private:
+  struct HashOfImage {
+    size_t operator()(ImageId image) const { return static_cast<uint64_t>(image.key) ^ image.tail; }
+  };
+
   Entry& edit(Key key);
 
   std::map<Key, Entry> entries_;
-  std::set<std::pair<ImageId, NameTag>> by_image_;
+  boost::unordered_flat_map<ImageId, boost::container::small_flat_set<NameTag, 1>, HashOfImage> names_of_;
+  // During a rehearsal, the changed entries as they were. Null for a new one.
+  std::optional<std::map<Key, std::shared_ptr<Entry>>> originals_;
 };
 
 }  // namespace mosaic::app::client::sync

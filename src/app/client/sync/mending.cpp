@@ -86,7 +86,7 @@ void mend_notes(const Selection& selection, Survey& survey, Scout& scout, Worker
   for (const auto& [collection, folder] : selection.whole_folders()) {
     mend_notes_without_files(peer, collection, selection, survey);
   }
-  const Holdings holdings = survey.holdings();
+  const Holdings& holdings = survey.holdings_in_place();
   mend_index(peer, kKeptOut, holdings);
   NoteBatch checked;
   for (const auto& [collection, folder] : selection.whole_folders()) {

@@ -503,7 +503,9 @@ class Orphans {
   Likeness& likeness_;
   const PublishOptions& options_;
   Workers& workers_;
-  const Holdings holdings_ = survey_.holdings();
+  // Only deletions change the survey.
+  const Holdings before_deletions_ = options_.deletes ? survey_.holdings() : Holdings();
+  const Holdings& holdings_ = options_.deletes ? before_deletions_ : survey_.holdings_in_place();
   const std::set<ImageId> disputed_ = disputed_images(selection_, plan_);
   std::map<std::string, std::vector<size_t>> files_named_;
   std::map<std::string_view, std::vector<const File*>> urls_named_;

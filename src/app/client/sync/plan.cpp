@@ -7,8 +7,8 @@ namespace {
 
 class Planner {
  public:
-  Planner(std::span<const File> files, Holdings holdings, const Run& run, Likeness& likeness)
-      : now_(files, std::move(holdings), run, likeness) {}
+  Planner(std::span<const File> files, Holdings& holdings, const Run& run, Likeness& likeness)
+      : now_(files, holdings, run, likeness) {}
 
   // One step can settle what another doubted, so they repeat until nothing more follows.
   Plan plan() {
@@ -70,11 +70,12 @@ class Planner {
   // All files are judged by the same holdings, so their order does not matter.
   void list() {
     std::vector<Write> writes;
-    for (const File& file : now_.files) {
-      if (goes_on(file)) {
-        std::ranges::move(unless_in_doubt(file, [&] { return list_file(now_, file); }), std::back_inserter(writes));
+    for (const File* file : now_.files_by_name()) {
+      if (goes_on(*file)) {
+        std::ranges::move(unless_in_doubt(*file, [&] { return list_file(now_, *file); }), std::back_inserter(writes));
       }
     }
+    std::ranges::stable_sort(writes, {}, &Write::file);
     puts_.clear();
     for (Write& write : writes) {
       const size_t place = stage_.size();
@@ -144,8 +145,14 @@ class Planner {
 
   // Each ending is judged after the one before, or two listings could each rely on the other.
   void replace() {
+    std::set<NameTag> with_other_images;
+    for (const auto& [key, entry] : now_.holdings.all()) {
+      if (entry.live && now_.file_with(key) == nullptr) {
+        with_other_images.insert(key.name);
+      }
+    }
     for (const File& file : now_.files) {
-      if (!goes_on(file) || !now_.run.only_pages.empty()) {
+      if (!goes_on(file) || !now_.run.only_pages.empty() || !with_other_images.contains(now_.name_of(file))) {
         continue;
       }
       let_go_of_shared_images(file);
@@ -297,8 +304,9 @@ void Write::apply_to(Holdings& holdings) const {
   }
 }
 
-Plan make_plan(std::span<const File> files, Holdings holdings, const Run& run, Likeness& likeness) {
-  return Planner(files, std::move(holdings), run, likeness).plan();
+Plan make_plan(std::span<const File> files, Holdings& holdings, const Run& run, Likeness& likeness) {
+  const Holdings::Rehearsal rehearsal(holdings);
+  return Planner(files, holdings, run, likeness).plan();
 }
 
 std::vector<ImageId> watched_images(const Holdings& holdings, const Run& run) {

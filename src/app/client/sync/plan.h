@@ -165,7 +165,8 @@ struct Plan {
   std::map<size_t, std::set<Key>> leftovers;
 };
 
-Plan make_plan(std::span<const File> files, Holdings holdings, const Run& run, Likeness& likeness);
+// It tries its writes out on the holdings, and leaves them as they were.
+Plan make_plan(std::span<const File> files, Holdings& holdings, const Run& run, Likeness& likeness);
 
 // The images whose rescans matter under any name, since they were or may have been removed or withdrawn.
 std::vector<ImageId> watched_images(const Holdings& holdings, const Run& run);

@@ -8,10 +8,10 @@ bool is_former_id(ImageId image, const File& file) {
          std::ranges::any_of(file.pages, [&](const Page& page) { return page.is(image) && page.id != image; });
 }
 
-template <typename Key>
-std::span<const File* const> files_at(const std::map<Key, std::vector<const File*>>& files, Key key) {
-  const auto found = files.find(key);
-  return found == files.end() ? std::span<const File* const>() : found->second;
+std::vector<NameTag> names_of(std::span<const File> files) {
+  std::vector<NameTag> names(files.size());
+  std::ranges::transform(files, names.begin(), [](const File& file) { return tag_of(file.name); });
+  return names;
 }
 
 }  // namespace
@@ -26,42 +26,47 @@ std::vector<size_t> left_out(const File& file) {
   return places;
 }
 
-Situation::Situation(std::span<const File> files, Holdings holdings, const Run& run, Likeness& likeness)
-    : files(files), holdings(std::move(holdings)), run(run), likeness(likeness) {
+Situation::Situation(std::span<const File> files, Holdings& holdings, const Run& run, Likeness& likeness)
+    : files(files),
+      holdings(holdings),
+      run(run),
+      likeness(likeness),
+      names_(names_of(files)),
+      wanted_(files,
+              [this](const File& file, const auto& add) {
+                for (const Page& page : file.pages) {
+                  add({name_of(file), page.id});
+                }
+              }),
+      holders_(files,
+               [](const File& file, const auto& add) {
+                 std::ranges::for_each(file.dropped_pages, add);
+                 for (const Page& page : file.pages) {
+                   add(page.id);
+                   std::ranges::for_each(page.former_ids, add);
+                 }
+               }),
+      named_(files, [this](const File& file, const auto& add) { add(name_of(file)); }),
+      placed_(files, [](const File& file, const auto& add) { add(file.place); }) {
   for (const File& file : files) {
-    const NameTag name = names_.emplace_back(tag_of(file.name));
     collections_.insert(file.collection);
-    named_[name].push_back(&file);
-    placed_[file.place].push_back(&file);
-    for (const ImageId dropped : file.dropped_pages) {
-      holders_[dropped].push_back(&file);
-    }
-    for (const Page& page : file.pages) {
-      wanted_.emplace(Key{name, page.id}, &file);
-      holders_[page.id].push_back(&file);
-      for (const ImageId former : page.former_ids) {
-        holders_[former].push_back(&file);
-      }
-    }
   }
 }
 
 const File* Situation::file_with(Key key) const {
-  const auto found = wanted_.find(key);
-  return found == wanted_.end() ? nullptr : found->second;
+  const std::span<const File* const> found = wanted_.at(key);
+  return found.empty() ? nullptr : found.front();
 }
 
-std::span<const File* const> Situation::holders_of(ImageId image) const { return files_at(holders_, image); }
+std::span<const File* const> Situation::holders_of(ImageId image) const { return holders_.at(image); }
 
-std::span<const File* const> Situation::files_named(NameTag name) const { return files_at(named_, name); }
+std::span<const File* const> Situation::files_named(NameTag name) const { return named_.at(name); }
 
-std::span<const File* const> Situation::files_from(Place place) const { return files_at(placed_, place); }
+std::span<const File* const> Situation::files_from(Place place) const { return placed_.at(place); }
 
 std::vector<ImageId> Situation::held_images() const {
   std::vector<ImageId> images;
-  for (const auto& [image, holders] : holders_) {
-    images.push_back(image);
-  }
+  std::ranges::unique_copy(holders_.keys(), std::back_inserter(images));
   return images;
 }
 
@@ -70,7 +75,7 @@ bool Situation::is_ours(const Entry& entry, const File& file) {
 }
 
 bool Situation::is_loose(const Entry& entry) const {
-  return entry.live && entry.note && collections_.contains(entry.note->collection) && !wanted_.contains(entry.key) &&
+  return entry.live && entry.note && collections_.contains(entry.note->collection) && !is_wanted(entry.key) &&
          !run.is_of_unread_file(entry);
 }
 
@@ -84,7 +89,7 @@ Entries Situation::entries_of(const Page& page) const {
 
 Entries Situation::earlier_images(const File& file) const {
   return those(holdings.named(name_of(file)), [&](const Entry& entry) {
-    return entry.live && may_be_earlier_image(entry, file) && !wanted_.contains(entry.key) &&
+    return entry.live && may_be_earlier_image(entry, file) && !is_wanted(entry.key) &&
            !is_former_id(entry.key.image, file);
   });
 }
@@ -92,13 +97,13 @@ Entries Situation::earlier_images(const File& file) const {
 Entries Situation::shared_earlier_images(const File& file) const {
   return those(holdings.named(name_of(file)), [&](const Entry& entry) {
     return run.replace && entry.live && !may_be_earlier_image(entry, file) && file.naming != Naming::shared &&
-           entry.note->is_claimed_by(file.collection) && !wanted_.contains(entry.key);
+           entry.note->is_claimed_by(file.collection) && !is_wanted(entry.key);
   });
 }
 
 Entries Situation::former_listings(const File& file) const {
   return those(holdings.named(name_of(file)), [&](const Entry& entry) {
-    return entry.live && is_former_id(entry.key.image, file) && !wanted_.contains(entry.key);
+    return entry.live && is_former_id(entry.key.image, file) && !is_wanted(entry.key);
   });
 }
 

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "app/client/sync/file_index.h"
 #include "app/client/sync/plan.h"
 
 namespace mosaic::app::client::sync {
@@ -30,7 +31,7 @@ std::vector<size_t> left_out(const File& file);
 
 class Situation {
  public:
-  Situation(std::span<const File> files, Holdings holdings, const Run& run, Likeness& likeness);
+  Situation(std::span<const File> files, Holdings& holdings, const Run& run, Likeness& likeness);
 
   NameTag name_of(const File& file) const { return names_[place_of(file)]; }
   size_t place_of(const File& file) const { return &file - files.data(); }
@@ -39,10 +40,12 @@ class Situation {
   const File* file_with(Key key) const;
   // The files that have this picture, in order.
   std::span<const File* const> holders_of(ImageId image) const;
-  bool is_held(ImageId image) const { return holders_.contains(image); }
+  bool is_held(ImageId image) const { return !holders_.at(image).empty(); }
   std::vector<ImageId> held_images() const;
   // The files that have this name, in order.
   std::span<const File* const> files_named(NameTag name) const;
+  // All files in the order of the holdings, whose neighbouring entries are far quicker to find than scattered ones.
+  std::span<const File* const> files_by_name() const { return named_.files(); }
   std::span<const File* const> files_from(Place place) const;
 
   static bool is_ours(const Entry& entry, const File& file);
@@ -76,19 +79,20 @@ class Situation {
   bool lives_on(const Entry& old, const Entries& others) const;
 
   const std::span<const File> files;
-  Holdings holdings;
+  Holdings& holdings;
   const Run& run;
   Likeness& likeness;
 
  private:
+  bool is_wanted(Key key) const { return file_with(key) != nullptr; }
   Entries found_by(const Likeness::Finder& finder, const Page& page) const;
 
   std::vector<NameTag> names_;
   std::set<Collection> collections_;
-  std::map<Key, const File*> wanted_;
-  std::map<ImageId, std::vector<const File*>> holders_;
-  std::map<NameTag, std::vector<const File*>> named_;
-  std::map<Place, std::vector<const File*>> placed_;
+  FileIndex<Key> wanted_;
+  FileIndex<ImageId> holders_;
+  FileIndex<NameTag> named_;
+  FileIndex<Place> placed_;
   // Made when first needed, since they fetch looks.
   Likeness::Finder watched_;
   Likeness::Finder loose_;

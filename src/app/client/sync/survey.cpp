@@ -1,6 +1,7 @@
 #include "app/client/sync/survey.h"
 
 #include <algorithm>
+#include <deque>
 
 #include "app/client/label_change.h"
 #include "search/hex.h"
@@ -35,6 +36,11 @@ NameTag name_of(const Json& item) {
                                    : tag_of(item.at("name").get<std::string>());
 }
 
+std::pair<Key, Listing> catalogued(const Json& item) {
+  return {{name_of(item), id_of(item)},
+          listing_of(item, item.value("lost", false) ? Listing::State::lost : Listing::State::saved)};
+}
+
 search::Rank rank_of(const Json& item) {
   return search::Rank::parse(item.at("version").get<std::string>()).value_or(search::Rank());
 }
@@ -53,12 +59,16 @@ bool was_shown_since(const Json& ending, const Json& record) {
 
 bool Survey::read_listings(PeerClient& peer, size_t most) {
   const std::lock_guard lock(mutex_);
-  const Json listings = peer.all_pages({}, most);
-  if (listings.is_null()) {
-    return false;
+  // As JSON, they would take several times the memory of the holdings.
+  std::deque<std::pair<Key, Listing>> listings;
+  const bool is_whole = peer.visit_pages({}, [&](const Json& item) {
+    listings.push_back(catalogued(item));
+    return listings.size() <= most;
+  });
+  for (; is_whole && !listings.empty(); listings.pop_front()) {
+    take_listing(std::move(listings.front()));
   }
-  std::for_each(listings.begin(), listings.end(), std::bind_front(&Survey::take_listing, this));
-  return true;
+  return is_whole;
 }
 
 bool Survey::read_whole(PeerClient& peer, size_t most) {
@@ -103,11 +113,11 @@ void Survey::read_near(Workers& workers, const std::set<Collection>& collections
 }
 
 // What a record or this sync's own write has said stands.
-void Survey::take_listing(const Json& item) {
-  const Key key{name_of(item), id_of(item)};
+void Survey::take_listing(std::pair<Key, Listing> item) {
+  auto& [key, listing] = item;
   if (!holdings_.at(key).was_listed()) {
-    const bool is_lost = item.value("lost", false) || records_.contains(key.image);
-    holdings_.put(key, listing_of(item, is_lost ? Listing::State::lost : Listing::State::saved));
+    listing.state = records_.contains(key.image) ? Listing::State::lost : listing.state;
+    holdings_.put(key, std::move(listing));
     first_names_.insert(key.name);
     first_images_.insert(key.image);
   }
@@ -123,7 +133,9 @@ void Survey::read_name(PeerClient& peer, NameTag name) {
     read_note(peer, {name, id_of(item)});
   }
   const std::lock_guard lock(mutex_);
-  std::for_each(listings.begin(), listings.end(), std::bind_front(&Survey::take_listing, this));
+  for (const Json& item : listings) {
+    take_listing(catalogued(item));
+  }
   names_read_.insert(name);
 }
 

@@ -51,6 +51,8 @@ class Survey {
   std::vector<Entry> of(ImageId image) const;
   Entry at(Key key) const;
   Holdings holdings() const;
+  // No copy. REQUIRES: no other thread uses the survey meanwhile.
+  Holdings& holdings_in_place() { return holdings_; }
   // Whether its name or its image was listed before this sync.
   bool was_in_catalogue(Key key) const { return first_names_.contains(key.name) || first_images_.contains(key.image); }
   // Whether a note promises that the image's look is in the network.
@@ -61,7 +63,7 @@ class Survey {
  private:
   bool read_whole(PeerClient& peer, size_t most);
   // REQUIRES: the lock is held.
-  void take_listing(const Json& item);
+  void take_listing(std::pair<Key, Listing> item);
   void merge(ImageId image, const Json& record);
 
   const std::function<Note(Note)> interpret_;

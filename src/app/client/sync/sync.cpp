@@ -123,7 +123,7 @@ class Sync {
     }
     const auto is_surveyed = [&](const Claim& one) { return !one.has_lapsed && collections.contains(one.collection); };
     std::vector<Key> unlisted;
-    for (const Holdings holdings = survey_.holdings(); const auto& [key, entry] : holdings.all()) {
+    for (const auto& [key, entry] : survey_.holdings_in_place().all()) {
       if (!entry.live && entry.note && std::ranges::any_of(entry.note->claims, is_surveyed)) {
         unlisted.push_back(key);
       }
@@ -150,7 +150,7 @@ class Sync {
       selection_.note_network_on_loopback();
     }
     run_.number = survey_.run_number();
-    const Holdings holdings = survey_.holdings();
+    const Holdings& holdings = survey_.holdings_in_place();
     selection_.note_predecessors(holdings);
     if (selection_.whole_folders().contains(selection_.collection_of_urls())) {
       earlier_urls_.emplace(holdings, selection_.collection_of_urls());
@@ -204,7 +204,8 @@ class Sync {
     if (!is_stranger) {
       return nullptr;
     }
-    const Plan plan = make_plan({&file, 1}, {}, run_, looks_);
+    Holdings none;
+    const Plan plan = make_plan({&file, 1}, none, run_, looks_);
     carry_out(worker, position, plan.stages.at(0), takes_name(plan));
     return report_unless_overtaken(position);
   }
@@ -230,7 +231,7 @@ class Sync {
     selection_.note_unread_files();
     for (size_t plans = 0; plans < kMostPlans; ++plans) {
       read_overtaken_records();
-      plan_ = make_plan(selection_.files, survey_.holdings(), run_, looks_);
+      plan_ = make_plan(selection_.files, survey_.holdings_in_place(), run_, looks_);
       if (!save_overwritten_texts()) {
         continue;
       }

@@ -1,0 +1,2 @@
+add_executable(sync_plan_cost bench/sync_plan_cost.cpp)
+target_link_libraries(sync_plan_cost PRIVATE mosaic_app)
