@@ -330,6 +330,8 @@ Task<> DiskStore::look_up_aside(std::vector<Lookup> lookups, std::vector<Nearest
   return parts_->finder.look_up_aside(std::move(lookups), answers);
 }
 
+bool DiskStore::would_wait_for_disk() { return parts_->finder.would_fetch_aside(); }
+
 Nearest DiskStore::look_up(const Lookup& lookup) {
   Nearest answer;
   look_up({&lookup, 1}, {&answer, 1});

@@ -95,6 +95,8 @@ class DiskStore final : public dht::Store {
   // The same on a spare core. Each answer covers all that the store held at the call, and has missed nothing that was
   // lost and restored meanwhile. `answers` is not touched until the task ends, and is then grown if it is too short.
   Task<> look_up_aside(std::vector<Lookup> lookups, std::vector<Nearest>* answers);
+  // Whether `look_up` is likely to, while a spare core is free to do the waiting for `look_up_aside`.
+  bool would_wait_for_disk();
   // Live postings.
   uint64_t list_length(dht::Key word) const;
   // The lists with postings or tombstones, in order of key.

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "storage/list_search.h"
+#include "storage/page_fetch.h"
 #include "storage/roll.h"
 
 namespace mosaic::storage {
@@ -11,6 +12,8 @@ namespace {
 
 // Lookups taken through their stages together.
 constexpr size_t kAbreast = 8;
+// Three waits for a disk.
+constexpr Duration kColdLookupTime = 1ms;
 
 using Scanned = ListSearch::Scanned;
 
@@ -42,7 +45,7 @@ std::array<Scanned, kAbreast> search_abreast(std::span<const Lookup> lookups, st
       }
     }
   };
-  for_each_search([&](size_t i) { searches[i].choose_twigs(*lists[i], lookups[i]); });
+  for_each_search([&](size_t i) { searches[i].choose_twigs(ListView::of(*lists[i]), lookups[i]); });
   for_each_search([&](size_t i) { searches[i].choose_cells(); });
   for_each_search([&](size_t i) { searches[i].locate_cells(); });
   for_each_search([&](size_t i) { searches[i].compare_signatures(); });
@@ -88,6 +91,7 @@ struct Errand {
   std::vector<Lookup> lookups;
   std::vector<Answer> answers;
   std::vector<Hit> hits;
+  bool was_cold = false;
 };
 
 }  // namespace
@@ -104,7 +108,18 @@ PostingList* Finder::prepare(dht::Key word) {
   return list;
 }
 
+// Once the spare cores are behind, the peer's thread waits after all, and so the queue shows where the door looks.
+bool Finder::would_fetch_aside() { return is_cold_ && spare_cores_.would_help_ahead_of(kColdLookupTime); }
+
 void Finder::look_up(std::span<const Lookup> lookups, std::span<Nearest> answers) {
+  if (is_cold_) {
+    ListSearch::expect_cold_pages();
+  }
+  search(lookups, answers);
+  is_cold_ = ListSearch::meets_cold_pages();
+}
+
+void Finder::search(std::span<const Lookup> lookups, std::span<Nearest> answers) {
   for (size_t first = 0; first < lookups.size(); first += kAbreast) {
     const std::span<const Lookup> group = group_at(lookups, first);
     std::array<PostingList*, kAbreast> lists{};
@@ -121,6 +136,25 @@ void Finder::look_up(std::span<const Lookup> lookups, std::span<Nearest> answers
 }
 
 Task<> Finder::look_up_aside(std::vector<Lookup> lookups, std::vector<Nearest>* answers) {
+  return is_cold_ ? fetch_and_search(std::move(lookups), answers) : search_aside(std::move(lookups), answers);
+}
+
+Task<> Finder::fetch_and_search(std::vector<Lookup> lookups, std::vector<Nearest>* answers) {
+  PageFetch fetch;
+  for (const Lookup& lookup : lookups) {
+    if (const PostingList* list = contents_.list(lookup.word)) {
+      fetch.add(lookup, *list);
+    }
+  }
+  const auto was_cold = std::make_shared<bool>();
+  Future<> done = spare_cores_.run([fetch = std::move(fetch), was_cold] { *was_cold = fetch.run(); });
+  co_await done;
+  is_cold_ = *was_cold;
+  answers->resize(std::max(answers->size(), lookups.size()));
+  search(lookups, *answers);
+}
+
+Task<> Finder::search_aside(std::vector<Lookup> lookups, std::vector<Nearest>* answers) {
   for (const Lookup& lookup : lookups) {
     prepare(lookup.word);
   }
@@ -131,8 +165,10 @@ Task<> Finder::look_up_aside(std::vector<Lookup> lookups, std::vector<Nearest>* 
     for (size_t first = 0; first < errand->lookups.size(); first += kAbreast) {
       loan.read([&](const Contents::Lists& all) { errand->search(all, group_at(std::span(errand->lookups), first)); });
     }
+    errand->was_cold = ListSearch::meets_cold_pages();
   });
   co_await done;
+  is_cold_ = errand->was_cold;
 
   answers->resize(std::max(answers->size(), errand->lookups.size()));
   // The spare core may have read a list between its loss and its repair.

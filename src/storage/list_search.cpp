@@ -72,14 +72,14 @@ bool repeats_one_code(const CellContents& cell) {
   return same == kSignaturesTested;
 }
 
-size_t leaves_for(const PostingList& list, const Lookup& lookup) {
+size_t leaves_for(const ListView& list, const Lookup& lookup) {
   size_t leaves = lookup.effort * kLeavesPerTwoEfforts / 2;
   // Twins lie in the code's home.
   if (!lookup.twins.is_on()) {
-    const auto length = static_cast<double>(std::max<uint64_t>(list.length(), 1));
+    const auto length = static_cast<double>(std::max<uint64_t>(list.length, 1));
     const double images = length * lookup.vocabulary_words / kPostingsPerImage;
     const double share = lookup.effort * kPostingsPerRootOfImages * std::sqrt(images) / length;
-    const auto for_density = static_cast<size_t>(share * static_cast<double>(list.tree()->cell_count(Grain::leaves)));
+    const auto for_density = static_cast<size_t>(share * static_cast<double>(list.tree->cell_count(Grain::leaves)));
     leaves = std::max({leaves, for_density, lookup.wanted_hits / kHitsPerLeaf});
   }
   return std::clamp<size_t>(leaves, 1, kMaxChildren);
@@ -89,14 +89,21 @@ size_t whole_blocks(size_t count) { return (count + kDifferenceBlock - 1) / kDif
 
 }  // namespace
 
-void ListSearch::choose_twigs(const PostingList& list, const Lookup& lookup) {
-  list_ = &list;
+bool ListSearch::meets_cold_pages() { return cold_parts.cells.is_cold() || cold_parts.rows.is_cold(); }
+
+void ListSearch::expect_cold_pages() {
+  cold_parts.cells.expect_misses();
+  cold_parts.rows.expect_misses();
+}
+
+void ListSearch::choose_twigs(const ListView& list, const Lookup& lookup) {
+  list_ = list;
   lookup_ = &lookup;
   draw_ = lookup.twins.is_on() ? 0 : hash64(bytes_of(lookup.code));
   wanted_leaves_ = leaves_for(list, lookup);
 
   descents_.clear();
-  for (const Run* run : list.runs()) {
+  for (const Run* run : list.runs) {
     const CellTree* tree = run->tree().get();
     if (run->row_count(RowKind::posting) > 0 && std::ranges::find(descents_, tree, &Descent::tree) == descents_.end()) {
       Descent& descent = descents_.emplace_back();
@@ -123,7 +130,7 @@ void ListSearch::choose_cells_of(const Descent& descent) {
   const auto bearing = signature_kernels().bearing;
   const auto add_stretches = [&](Grain grain, Cell cell, Cell twig, bool home) {
     const Bearing query = bearing(lookup_->code, tree.centre(twig));
-    for (const Run* run : list_->runs()) {
+    for (const Run* run : list_.runs) {
       if (run->tree().get() == &tree && run->grain() == grain) {
         const std::string_view entry = run->cell_entry(cell);
         __builtin_prefetch(entry.data());
@@ -134,7 +141,7 @@ void ListSearch::choose_cells_of(const Descent& descent) {
   };
 
   const auto uses_leaves = [&](const Run* run) { return run->tree().get() == &tree && run->grain() == Grain::leaves; };
-  if (std::ranges::any_of(list_->runs(), uses_leaves)) {
+  if (std::ranges::any_of(list_.runs, uses_leaves)) {
     std::array<CellTree::Leaf, kMaxChildren> leaves;
     for (const CellTree::Leaf& leaf : tree.leaves_near(lookup_->code, twigs, std::span(leaves).first(wanted_leaves_))) {
       add_stretches(Grain::leaves, leaf.cell, leaf.twig, &leaf == leaves.data());
@@ -224,8 +231,14 @@ void ListSearch::locate_candidates() {
   }
 }
 
+void ListSearch::fetch_candidates() const {
+  for (const Candidate& candidate : candidates_) {
+    candidate.stretch->run->posting_row(candidate.row_index);
+  }
+}
+
 ListSearch::Scanned ListSearch::finish(Nearest& answer) {
-  answer.list_length = list_->length();
+  answer.list_length = list_.length;
   answer.background = static_cast<uint16_t>(answer.list_length == 0 ? 0 : std::min(background(), vision::kMaxDistance));
   examine_candidates(answer);
   if (!is_full_of_the_code(answer) && take_whole_homes()) {
@@ -309,7 +322,7 @@ uint32_t ListSearch::background() const {
     }
   }
   const Run& longest =
-      **std::ranges::max_element(list_->runs(), {}, [](const Run* run) { return run->row_count(RowKind::posting); });
+      **std::ranges::max_element(list_.runs, {}, [](const Run* run) { return run->row_count(RowKind::posting); });
   uint32_t sum = 0;
   for (uint64_t i = 0; i < kBystanders; ++i) {
     if (const PostingRow* row = longest.posting_row(i * longest.row_count(RowKind::posting) / kBystanders)) {

@@ -9,6 +9,15 @@
 
 namespace mosaic::storage {
 
+// What a search reads of a list. Without tails, the stages up to `fetch_candidates` read nothing that ever changes.
+struct ListView {
+  static ListView of(const PostingList& list) { return {list.runs(), list.tree().get(), list.length()}; }
+
+  std::span<Run* const> runs;
+  const CellTree* tree = nullptr;
+  uint64_t length = 0;
+};
+
 // One lookup. Each stage asks for the memory that the next will read, so a caller that takes several searches through
 // the stages side by side waits for memory and for the disk far less. The list must not change meanwhile. An object can
 // be reused.
@@ -20,11 +29,17 @@ class ListSearch {
     uint32_t excess = 0;
   };
 
-  void choose_twigs(const PostingList& list, const Lookup& lookup);
+  // Whether this thread's searches have lately met pages that were not cached.
+  static bool meets_cold_pages();
+  static void expect_cold_pages();
+
+  void choose_twigs(const ListView& list, const Lookup& lookup);
   void choose_cells();
   void locate_cells();
   void compare_signatures();
   void locate_candidates();
+  // In place of `finish`, for a search that only brings its pages into the cache.
+  void fetch_candidates() const;
   Scanned finish(Nearest& answer);
 
  private:
@@ -66,7 +81,7 @@ class ListSearch {
   bool is_full_of_the_code(const Nearest& answer) const;
   uint32_t background() const;
 
-  const PostingList* list_ = nullptr;
+  ListView list_;
   const Lookup* lookup_ = nullptr;
   size_t wanted_leaves_ = 0;
   // Decides ties. Zero puts them in the order of their images.

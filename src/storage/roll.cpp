@@ -48,8 +48,8 @@ void sort_by(std::span<const Filed> all, std::vector<Filed>& sorted, auto key_of
 // and then reads them in the order in which they lie.
 class Caller {
  public:
-  Caller(std::span<Run* const> runs, const vision::Code& code, const RollCall& call)
-      : runs_(runs), code_(code), call_(call), chosen_(runs.size()) {
+  Caller(std::span<Run* const> runs, const vision::Code& code, const RollCall& call, bool takes_superseded)
+      : runs_(runs), code_(code), call_(call), takes_superseded_(takes_superseded), chosen_(runs.size()) {
     for (const Initials initials : call.among) {
       may_be_wanted_.set(static_cast<size_t>(initials) % may_be_wanted_.size());
     }
@@ -99,7 +99,7 @@ class Caller {
       misses = is_near ? 0 : misses + 1;
     }
     for (const Filed& filed : std::span(sorted_).first(near == 0 ? 0 : std::min(end, sorted_.size()))) {
-      if (room_ > 0 && !run.superseded().contains({RowKind::posting, filed.row_index})) {
+      if (room_ > 0 && (takes_superseded_ || !run.superseded().contains({RowKind::posting, filed.row_index}))) {
         --room_;
         chosen.push_back(filed);
       }
@@ -175,6 +175,7 @@ class Caller {
   std::span<Run* const> runs_;
   const vision::Code& code_;
   const RollCall& call_;
+  bool takes_superseded_;
   std::bitset<size_t{1} << 15> may_be_wanted_;
   size_t room_ = call_.most;
   uint32_t compared_ = 0;
@@ -188,9 +189,13 @@ class Caller {
 }  // namespace
 
 uint32_t call_roll(const PostingList& list, const vision::Code& code, const RollCall& call, Roll& roll) {
-  Caller caller(list.runs(), code, call);
+  Caller caller(list.runs(), code, call, false);
   roll = caller.call();
   return caller.compared();
+}
+
+void fetch_roll(std::span<Run* const> segments, const vision::Code& code, const RollCall& call) {
+  Caller(segments, code, call, true).call();
 }
 
 }  // namespace mosaic::storage

@@ -11,5 +11,7 @@ namespace mosaic::storage {
 // Returns how many signatures it compared. It changes nothing,
 // except that it may mark runs as damaged. REQUIRES: the list has cells.
 uint32_t call_roll(const PostingList& list, const vision::Code& code, const RollCall& call, Roll& roll);
+// Only brings the pages of that roll into the cache. For any thread.
+void fetch_roll(std::span<Run* const> segments, const vision::Code& code, const RollCall& call);
 
 }  // namespace mosaic::storage

@@ -117,6 +117,39 @@ TEST_F(LookupsAside, MayOutliveTheStore) {
   EXPECT_TRUE(answers.empty());
 }
 
+// The spare core only fetches the pages, and the peer's thread looks once they are there.
+class ColdLookupsAside : public LookupsAside {
+ protected:
+  void SetUp() override {
+    rig.settle();
+    rig.crash();
+    rig.host.disk().set_cached(false);
+    rig.open();
+    answers.resize(postings.size());
+    rig.store->look_up(lookups_of(postings), answers);
+    answers.clear();
+  }
+};
+
+TEST_F(ColdLookupsAside, CoverWhatIsStoredWhileTheyFetch) {
+  Posting later = some.front();
+  later.id.image = dht::Key{1};
+  std::ranges::reverse(later.value->code);
+  start({&later, 1});
+  rig.world.run_for(kStep * 3 / 2);
+  ASSERT_TRUE(rig.store->apply(batch_of({&later, 1})));
+  finish();
+  expect_each_found({&later, 1}, answers);
+}
+
+TEST_F(ColdLookupsAside, FindNothingInAListThatIsDroppedBeforeTheyFetch) {
+  start(some);
+  rig.store->drop({});
+  finish();
+  ASSERT_EQ(answers.size(), some.size());
+  EXPECT_TRUE(std::ranges::all_of(answers, [](const Nearest& answer) { return answer.hit_count == 0; }));
+}
+
 Task<> keep_looking_up(DiskStore* store, std::span<const Posting> wanted, size_t* rounds) {
   for (std::vector<Nearest> answers;; ++*rounds) {
     co_await store->look_up_aside(lookups_of(wanted), &answers);

@@ -39,7 +39,7 @@ inline void carry_out(const MergePlan& plan, PostingList& list) {
 // Returns how many signatures it compared.
 inline uint32_t search(const PostingList& list, const Lookup& lookup, Nearest& answer) {
   ListSearch stages;
-  stages.choose_twigs(list, lookup);
+  stages.choose_twigs(ListView::of(list), lookup);
   stages.choose_cells();
   stages.locate_cells();
   stages.compare_signatures();

@@ -159,7 +159,8 @@ bool ReadServer::supports(const Footing& footing, Key key) const {
 bool ReadServer::should_answer_aside(std::span<const ServiceQuestion> questions) {
   const ReadService* service = questions.empty() ? nullptr : find(questions.front().service);
   if (service == nullptr || !service->prepare_aside ||
-      !spare_cores_.would_help(service->time_for_each * std::ssize(questions))) {
+      !((service->would_wait_for_disk && service->would_wait_for_disk()) ||
+        spare_cores_.would_help(service->time_for_each * std::ssize(questions)))) {
     return false;
   }
   // The check after the read is not enough here: a range that is still filling may be whole by then.

@@ -48,6 +48,8 @@ struct ReadService {
   std::function<Task<>(std::span<const Question>)> prepare_aside{};
   // Roughly, of the work that `prepare_aside` hands over.
   Duration time_for_each{};
+  // Optional. Whether `prepare_aside` pays at any load, since `prepare` would wait for the disk.
+  std::function<bool()> would_wait_for_disk{};
   // Optional. Counts an answered question as demand, and says whether it is a reason to move the range. A hedge repeats
   // a question that was counted elsewhere, and never comes here.
   std::function<bool(const Question&)> count{};

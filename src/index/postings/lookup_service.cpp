@@ -43,6 +43,7 @@ LookupService::LookupService(dht::Reads& reads, storage::DiskStore& store, const
       .prepare = [this](std::span<const dht::Question> questions) { prepare(questions); },
       .prepare_aside = [this](std::span<const dht::Question> questions) { return prepare_aside(questions); },
       .time_for_each = kLookupTime,
+      .would_wait_for_disk = [this] { return store_.would_wait_for_disk(); },
       .count = [this](const dht::Question& question) { return count(question); },
       .must_be_confirmed = true};
   reads.serve(kLookupService, service);

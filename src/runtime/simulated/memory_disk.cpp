@@ -10,15 +10,16 @@ constexpr Duration kRemovalDelay = 5s;
 
 class Mapping final : public MappedFile {
  public:
-  explicit Mapping(std::shared_ptr<const std::string> bytes) : bytes_(std::move(bytes)) {}
+  Mapping(std::shared_ptr<const std::string> bytes, bool is_cached) : bytes_(std::move(bytes)), is_cached_(is_cached) {}
   std::string_view bytes() const override { return *bytes_; }
   void expect_scattered_reads() const override {}
   void expect_unchecked_reads() const override {}
   void read_ahead(std::string_view /*part*/) const override {}
-  bool is_cached(const char* /*byte*/) const override { return true; }
+  bool is_cached(const char* /*byte*/) const override { return is_cached_; }
 
  private:
   std::shared_ptr<const std::string> bytes_;
+  bool is_cached_;
 };
 
 }  // namespace
@@ -71,7 +72,7 @@ std::shared_ptr<const MappedFile> MemoryDisk::map(const std::string& name) {
   if (file != files_.end() && is_unreadable_ && is_unreadable_(name)) {
     throw UnreadableFile("cannot read " + name);
   }
-  return file == files_.end() ? nullptr : std::make_shared<Mapping>(file->second->bytes);
+  return file == files_.end() ? nullptr : std::make_shared<Mapping>(file->second->bytes, is_cached_);
 }
 
 bool MemoryDisk::append(File& file, std::string_view bytes) {

@@ -33,6 +33,8 @@ class MemoryDisk final : public Disk {
   void set_failing(bool failing) { failing_ = failing; }
   // It only says so, and works as before.
   void set_stalled(bool has_stalled) { has_stalled_ = has_stalled; }
+  // What the files that are mapped from now on say of their pages.
+  void set_cached(bool is_cached) { is_cached_ = is_cached; }
   // `map` throws whenever this says so.
   void set_unreadable(std::function<bool(const std::string& name)> is_unreadable) {
     is_unreadable_ = std::move(is_unreadable);
@@ -98,6 +100,7 @@ class MemoryDisk final : public Disk {
   Duration most_latency_ = kUsualMostLatency;
   uint64_t capacity_ = kDefaultCapacity;
   bool failing_ = false;
+  bool is_cached_ = true;
   bool has_stalled_ = false;
   std::function<bool(const std::string&)> is_unreadable_;
   // Set while a crashed peer's objects are destroyed, so that their destructors save nothing.
