@@ -31,7 +31,9 @@ def usage(peers: list[Peer]) -> Counter[str]:
     total: Counter[str] = Counter()
     for peer in peers:
         process = Path(f"/proc/{peer.pid}")
-        fields, own = ((of / "stat").read_text().rpartition(")")[2].split() for of in (process, process / f"task/{peer.pid}"))
+        fields, own = (
+            (of / "stat").read_text().rpartition(")")[2].split() for of in (process, process / f"task/{peer.pid}")
+        )
         read = int(re.findall(r"^read_bytes: (\d+)", (process / "io").read_text(), re.M)[0])
         total.update(ticks=int(fields[11]) + int(fields[12]), own_ticks=int(own[11]) + int(own[12]))
         total.update(read=read, waits=int(own[9]))

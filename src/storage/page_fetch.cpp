@@ -15,9 +15,8 @@ constexpr size_t kAbreast = 32;
 void PageFetch::add(const Lookup& lookup, const PostingList& list) {
   if (const auto [added, is_new] = lists_.try_emplace(lookup.word); is_new) {
     Segments& segments = added->second;
-    segments = {.owned = {list.segments().begin(), list.segments().end()},
-                .tree = list.tree(),
-                .list_length = list.length()};
+    segments = {
+        .owned = {list.segments().begin(), list.segments().end()}, .tree = list.tree(), .list_length = list.length()};
     std::ranges::transform(segments.owned, std::back_inserter(segments.runs), &std::shared_ptr<Segment>::get);
   }
   (lookup.roll ? rolls_ : searches_).push_back(lookup);

@@ -30,7 +30,7 @@ Holdings::Rehearsal::~Rehearsal() {
       holdings_.entries_.find(key)->second = std::move(*original);
     } else {
       holdings_.entries_.erase(key);
-      auto& names = holdings_.names_of_.at(key.image);
+      auto& names = holdings_.names_of_.find(key.image)->second;
       names.erase(key.name);
       if (names.empty()) {
         holdings_.names_of_.erase(key.image);
