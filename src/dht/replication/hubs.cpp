@@ -149,6 +149,10 @@ Task<WriteResult> Hubs::write(Batch batch, WriteOptions options) {
 }
 
 bool Hubs::joins_bulk(const std::shared_ptr<const size_t>& bytes) {
+  // Among few holders a single publish fills its datagrams, and a flood's collections would hold them up for too long.
+  if (context_.directory.peer_count() < kLeastPeersForTeams) {
+    return false;
+  }
   const Schedule schedule(context_);
   own_bytes_.emplace_back(context_.now(), bytes);
   while (own_bytes_.front().first < context_.now() - schedule.hold) {

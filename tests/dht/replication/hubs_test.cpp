@@ -123,10 +123,13 @@ TEST(Hubs, OfABulkWriterAreThatPeerItself) {
 }
 
 TEST(Hubs, OfABulkWriterCallNothingSavedThatAHolderLacks) {
-  HubNetwork network(3);
-  network.holders(Key{}).back()->running->store.full = true;
+  HubNetwork network(100);
+  for (TestPeer& peer : network.peers) {
+    peer.running->store.full = true;
+  }
   const Time began = network.world.now();
-  network.write_in_bulk(*network.holders(Key{}).front(), true);
+  network.write_in_bulk(network.peers[0], true);
+  EXPECT_GT(network.peers[0].dht().hub_counters().collections, 0);
   EXPECT_EQ(network.count(busy), 200);
   EXPECT_LT(network.world.now() - began, 11s);
 }
