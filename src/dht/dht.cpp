@@ -304,7 +304,7 @@ struct Dht::Parts {
   Replicator replicator;
   Writer writer;
   Hubs hubs;
-  CrossChecks cross_checks{context, replicas};
+  CrossChecks cross_checks{context, replicas, [this](Range keys) { filler.compare_soon(keys); }};
   bool was_ready = false;
   std::function<bool()> owes_data = [] { return false; };
   std::function<std::optional<std::string>()> obstacle_to_leaving = [] { return std::nullopt; };

@@ -67,6 +67,7 @@ bool Doubts::holds_back(TopicId topic, std::string_view fact, const Telling& tel
     return true;
   }
   if (bytes_held_[teller] >= kMostBytesOfATeller) {
+    missed_.insert(topic);
     return true;
   }
   if (arriving_.doubts.size() == kMostInABatch ||
@@ -134,7 +135,14 @@ Task<> Doubts::check(Arrival arrival) {
     if (arrival.teller && doubt->denials >= kDenialsToBlame) {
       directory_.false_words().note(arrival.teller->address, "has spread news that no other peer confirms");
     }
+    if (doubt->denials == 0) {
+      missed_.insert(doubt->topic);
+    }
     end(*doubt);
+  }
+  // No link tells the same news twice.
+  for (const TopicId topic : fresh_ == 0 ? std::exchange(missed_, {}) : std::set<TopicId>()) {
+    gossip_.compare_soon(topic);
   }
 }
 

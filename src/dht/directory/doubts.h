@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "dht/directory/directory.h"
 #include "dht/routing.pb.h"
@@ -72,6 +73,8 @@ class Doubts final : private Screen {
   // Under the teller's address.
   std::map<Address, size_t> bytes_held_;
   size_t fresh_ = 0;
+  // Their facts have been dropped for want of room or of any answer, and may be true.
+  std::set<TopicId> missed_;
   Arrival arriving_;
   // Those whose word was believed, and when. The latest is first.
   std::deque<std::pair<Address, Time>> sources_;

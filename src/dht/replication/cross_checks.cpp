@@ -12,6 +12,7 @@ namespace {
 // Longer than any write takes to reach all holders. It costs a peer a tenth of a datagram a second.
 constexpr Duration kPause = 20s;
 constexpr Duration kTimeout = 3s;
+constexpr Duration kTimeToCatchUp = 3min;
 constexpr size_t kEntriesInASample = 16;
 constexpr size_t kBytesInASample = size_t{32} * 1024;
 constexpr size_t kSamplesAfterAFailure = 32;
@@ -23,10 +24,15 @@ constexpr uint64_t kMissing = 1;
 
 }  // namespace
 
-CrossChecks::CrossChecks(Context& context, Replicas& replicas) : context_(context), replicas_(replicas) {
+CrossChecks::CrossChecks(Context& context, Replicas& replicas, std::function<void(Range)> on_gap) : context_(context), replicas_(replicas), on_gap_(std::move(on_gap)) {
   context_.rpc.serve(method::kCrossCheck, [this](const transport::Request& request) {
     if (const std::optional<Batch> entries = batch_from_wire(request.body)) {
-      request.reply(std::string(bytes_of_all(std::span<const uint64_t>(hashes_of(*entries)))));
+      const Hashes hashes = hashes_of(*entries);
+      if (std::ranges::count(hashes, kMissing) > 0 && context_.now() >= next_gap_at_) {
+        next_gap_at_ = context_.now() + (kTimeToCatchUp / 3);
+        on_gap_(Range::around((*entries->begin()).key, Range::kMaxDepth));
+      }
+      request.reply(std::string(bytes_of_all(std::span(hashes))));
     }
   });
   tasks_.spawn(keep_checking());
@@ -95,32 +101,35 @@ CrossChecks::Sample CrossChecks::draw(std::optional<PeerInfo> other) {
   return sample;
 }
 
+void CrossChecks::plan(std::optional<PeerInfo> suspect) {
+  Sample sample = draw(suspect);
+  const std::vector<PeerInfo> others = sample.entries.empty() ? std::vector<PeerInfo>() : other_holders(sample.range);
+  if (!others.empty()) {
+    const PeerInfo other = suspect && suspect != context_.self ? *suspect : others[random_() % others.size()];
+    planned_.emplace(context_.now() + kPause, Check{std::move(sample), other, suspect.has_value()});
+  }
+}
+
 Task<> CrossChecks::keep_checking() {
-  for (std::optional<PeerInfo> suspect;;) {
-    std::vector<Sample> samples(suspect ? kSamplesAfterAFailure : 1);
-    std::ranges::generate(samples, [&] { return draw(suspect); });
+  while (true) {
+    plan(std::nullopt);
     co_await Sleep(context_.clock(), kPause, kSlackOfChores);
-    const std::optional<PeerInfo> followed_up = std::exchange(suspect, std::nullopt);
-    for (Sample& sample : samples) {
-      if (sample.entries.empty() || context_.rpc.is_congested()) {
-        continue;
-      }
-      const std::vector<PeerInfo> others = other_holders(sample.range);
-      if (others.empty()) {
-        continue;
-      }
-      const PeerInfo other =
-          followed_up && followed_up != context_.self ? *followed_up : others[random_() % others.size()];
-      if (const std::optional<PeerInfo> failed = co_await check(std::move(sample), other)) {
+    while (!planned_.empty() && planned_.begin()->first <= context_.now()) {
+      const Check due = std::move(planned_.extract(planned_.begin()).mapped());
+      const std::optional<PeerInfo> failed = context_.rpc.is_congested() ? std::nullopt : co_await carry_out(due);
+      if (failed) {
         context_.directory.false_words().note(failed->address, "has given data that the other holders contradict");
-        // Following up is no cause for more of it.
-        suspect = followed_up ? std::nullopt : failed;
+      }
+      for (size_t count = 0; failed && !due.follows_up && count < kSamplesAfterAFailure; ++count) {
+        plan(failed);
       }
     }
   }
 }
 
-Task<std::optional<PeerInfo>> CrossChecks::check(Sample sample, PeerInfo other) {
+Task<std::optional<PeerInfo>> CrossChecks::carry_out(Check check) {
+  const Sample& sample = check.sample;
+  const PeerInfo& other = check.other;
   const std::optional<Hashes> theirs = co_await ask(other, sample.entries);
   const Hashes own = hashes_of(sample.entries);
   const auto differs = [&](size_t i) {
@@ -137,6 +146,12 @@ Task<std::optional<PeerInfo>> CrossChecks::check(Sample sample, PeerInfo other) 
     }
   }
   if (disputed.empty()) {
+    co_return std::nullopt;
+  }
+  // A write that was never saved may have reached all but one.
+  if ((*theirs)[place] == kMissing && !std::exchange(check.is_second_look, true)) {
+    check.sample.entries = std::move(disputed);
+    planned_.emplace(context_.now() + kTimeToCatchUp, std::move(check));
     co_return std::nullopt;
   }
   // One of the others may be the one that is wrong, so it takes two.

@@ -19,6 +19,8 @@ class Filler {
   // Call it about once a second.
   void tick();
 
+  // Plans a comparison of the range with the other holders, or of the parts that it has split into.
+  void compare_soon(Range range);
   // For a peer that is no holder. True once it has synced all that the other has of the range.
   Task<bool> copy_from(Config config, transport::Contact holder);
 
@@ -38,8 +40,6 @@ class Filler {
   // Takes the recent batches of those holders, or plans a whole comparison if that may not be enough.
   Task<> even_out(Config config, std::vector<PeerInfo> holders);
   Task<> compare_with_holders(Config config);
-  // Or the parts that it has split into.
-  void compare_soon(Range range);
 
   Context& context_;
   Replicas& replicas_;
