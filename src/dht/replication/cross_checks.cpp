@@ -24,7 +24,8 @@ constexpr uint64_t kMissing = 1;
 
 }  // namespace
 
-CrossChecks::CrossChecks(Context& context, Replicas& replicas, std::function<void(Range)> on_gap) : context_(context), replicas_(replicas), on_gap_(std::move(on_gap)) {
+CrossChecks::CrossChecks(Context& context, Replicas& replicas, std::function<void(Range)> on_gap)
+    : context_(context), replicas_(replicas), on_gap_(std::move(on_gap)) {
   context_.rpc.serve(method::kCrossCheck, [this](const transport::Request& request) {
     if (const std::optional<Batch> entries = batch_from_wire(request.body)) {
       const Hashes hashes = hashes_of(*entries);

@@ -51,18 +51,17 @@ Handovers::Handovers(Runtime& runtime, dht::Dht& dht, storage::DiskStore& store,
 }
 
 bool Handovers::seconds(Word word, uint64_t plan, Address teller) {
-  if (!dht_.is_current(word)) {
-    return false;
-  }
   // One peer may be all that is left of those who knew.
-  if (may_have_retired_apart(word)) {
+  if (dht_.is_current(word) && may_have_retired_apart(word)) {
     return true;
   }
-  // The first holder tells of a retirement before the others have stored that it is over.
   const std::optional<Ending> stored = stored_ending(store_, word);
+  if (!stored || hash64(stored->plan.bytes()) != plan) {
+    return false;
+  }
+  // The first holder tells of a retirement before the others have stored that it is over.
   const std::vector<dht::PeerInfo> holders = dht_.directory().route(word).value_or(dht::Route()).holders;
-  return stored && hash64(stored->plan.bytes()) == plan &&
-         (stored->phase == Phase::retired || std::ranges::count(holders, teller, &dht::PeerInfo::address) > 0);
+  return stored->phase == Phase::retired || std::ranges::count(holders, teller, &dht::PeerInfo::address) > 0;
 }
 
 std::optional<std::string> Handovers::guard(const dht::Entry& entry) {

@@ -40,5 +40,28 @@ TEST_P(FalseRetirement, OfOthersWordsMisleadsNeitherPeersNorNewcomers) {
   expect_no_lasting_harm();
 }
 
+class TrueRetirement : public ::testing::TestWithParam<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, TrueRetirement, ::testing::Range(1, 9));
+
+// A power cut takes the vocabularies, so that only the holders' stores have it.
+TEST_P(TrueRetirement, IsSecondedByHoldersThatHaveJustRestarted) {
+  Simulation simulation(GetParam(), {.peers = 3});
+  simulation.require_settling();
+  while (simulation.cluster.peer(0).node->index().vocabulary().retirements().empty()) {
+    simulation.world.run(simulation.users.publish(simulation.any_running_peer(), simulation.users.new_image()));
+  }
+  simulation.require_settling();
+  for (Peer* peer : simulation.cluster.members()) {
+    simulation.cluster.cut_power(*peer);
+    peer->host.runtime().disk.remove("vocabulary");
+    simulation.cluster.start(*peer);
+  }
+  simulation.run_for(3s);
+  for (Peer* peer : simulation.cluster.members()) {
+    EXPECT_FALSE(peer->node->index().vocabulary().retirements().empty());
+  }
+}
+
 }  // namespace
 }  // namespace mosaic::simulator
