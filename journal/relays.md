@@ -18,7 +18,7 @@ Only the last was built. The price is that a client behind a large router pays t
 
 | 120 real peers, a table of 40, one run each | before | after |
 | --- | --- | --- |
-| searches complete | 0 of 41 | 28 of 28, in a median of 144 ms |
+| searches complete | 0 of 41 | 28 of 28, in a median of 144 ms. A second run had 36 of 36 |
 | new flows that the household loses | 15 of 15 | 0 of 15 |
 | the router's flows at rest | 23 | 5 |
 
@@ -56,12 +56,13 @@ We had expected the door to treat the queue as a thin line and shed. It sheds to
 Pings would add steady traffic, and miss a relay that answers but passes nothing on. So the client judges by what comes back: three sends and half a second without a datagram.
 It keeps those sends, and repeats them through the next relay, so that the retry account is not asked for a whole volley. With two searches a second none failed, and the slowest took 630 to 804 ms in three deaths, against 99 ms.
 The slowest publish took 2.1 s against 0.35 s, since the dead relay was a holder too.
+On real peers, the search after killing or pausing the relay took 514 to 532 ms, in three tries each over UDP, IPv6 and TCP. All were complete.
 
 While nobody at all answers, the client keeps its datagrams back. If it fell back to direct calls, the end of each dropout would flood the router. It goes direct only once some peer has answered and no relay has given a seat.
 
 ## Only IPv6, or only TCP
 
-Before, such a newcomer never joined, and was told to check that the others run. Now it is a client after about 7 s. Over TCP, with round trips of about 30 ms, 15 of 15 searches were complete in a median of 132 ms.
+Before, such a newcomer was not ready after 30 s, and was told to check that the others run. Now it is a client after 6.2 s over IPv6, and 6.7 s over TCP. A running holder whose UDP was blocked was one after 15 s, and a holder again 0.8 s after the block ended. Over TCP, with round trips of about 30 ms, 15 of 15 searches were complete in a median of 132 ms.
 
 The relay's protocol knows nothing of either way. Beneath it, a relay gives each such caller an IPv4 address from an unused block, and a client keeps calling the relay by its IPv4 address.
 So joining, keys and seats all work as they are, and only members get any further than the relay itself.
@@ -81,9 +82,13 @@ So this is the one place where **the household loses connections first**. A hold
 
 | 120 real peers that search 20 times a second, a table of 40, one run each | new flows that the household loses |
 | --- | --- |
-| before | 34 of 35 in 70 s, by an earlier run on 0.6.0, and the advice never names the cause |
+| before | 30 of 35 in 70 s, and the advice never names the cause |
 | it leaves once that is proven | 74 of 75 in 150 s. Its copies went within a second, but to confirm its departure it needed new flows |
 | it waits only until its copies have gone | 63 of 65 in 130 s. It stood by 30 s after the table filled, but all 120 peers kept probing it as they do the dead |
-| **and from 96 peers on, nobody probes a peer that has left** | 25 of 65 in 130 s, and none after the first 68 s |
+| **and from 96 peers on, nobody probes a peer that has left** | 25 and 20 of 65 in two runs of 130 s, and none after the first 68 and 54 s |
 
-The aim was that the household loses nothing, and it is missed.
+The aim was that the household loses nothing, and it is missed. In both of the last runs 99.8% of the others' searches were complete, against 100% before; we did not trace those few.
+With a large table the holder stayed, and 2,532 of 2,533 were.
+
+We first spared leavers in networks of any size. The expected failure of [a crawling leave](bugs/leave-crawls-beside-a-second-slow-machine.md) then stopped showing, which looked like a cure.
+But it had shown in only 1 of 40 seeds, so only the draws had changed. A small network's probes cannot fill a real table, and now stay as they were.
