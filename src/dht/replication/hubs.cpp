@@ -30,8 +30,8 @@ constexpr Duration kLongestCall = 10s;
 constexpr Duration kReserveAfter = 2s;
 // Direct writes meet the same first holders, at many times the messages. So they are the last resort.
 constexpr Duration kDirectAfter = 4s;
-// A hub's queue is met twice.
-constexpr Duration kHarmlessLag = 50ms;
+// A hub of a large network gets a thousand datagrams in its turn, which a machine that lags already cannot bear.
+constexpr Duration kHarmlessLag = 10ms;
 // A share that a hub declines goes to one that is not on duty for long, chosen among twice as many each time.
 constexpr int kMostHubsAsked = 6;
 constexpr uint64_t kTurnsToAReserve = 1009;

@@ -19,9 +19,12 @@ constexpr Duration kSignOfQueue = 100ms;
 constexpr Duration kGradeOfAQueue = 10ms;
 // A publish makes two through a machine's queue: as its first holder's, and as another's.
 constexpr Duration kLongestPassableRoundTrip = 5s;
+// That is borne rather than do without one machine in so many, and for a smaller share a shorter one in proportion.
+constexpr int kMachinesForEachSpared = 8;
+constexpr size_t kLeastMachinesSpared = 2;
+constexpr Duration kRoundTripAlwaysBorne = 800ms;
 // A grade follows a growing queue from afar.
-constexpr Duration kGradeOfTheSwamped = 750ms;
-constexpr size_t kMachinesForEachSpared = 8;
+constexpr int kGradesInARoundTrip = 7;
 constexpr Duration kUntimedRoundTrip = 100ms;
 constexpr Duration kTurn = 200ms;
 constexpr Duration kPause = 500ms;
@@ -91,11 +94,14 @@ void Inquests::open(Incarnation suspect, bool is_silent) {
 
 bool Inquests::is_swamped(const PeerInfo& suspect) const {
   const Grades& grades = context_.directory.grades();
-  const size_t spared = std::max<size_t>(context_.directory.peers().machine_count() / kMachinesForEachSpared, 1);
-  return grades.lag_of(suspect) >= kGradeOfTheSwamped &&
-         context_.neighbours.lateness(suspect.incarnation, context_.now()) >= kLongestPassableRoundTrip &&
-         grades.lag_of(context_.self) < kGradeOfTheSwamped / 2 &&
-         grades.count_machines(kGradeOfTheSwamped / 2) <= spared;
+  const Duration lag = grades.lag_of(suspect);
+  const auto as_slow = static_cast<int64_t>(std::max(grades.count_machines(lag / 2), kLeastMachinesSpared));
+  const auto machines = static_cast<int64_t>(std::max<size_t>(context_.directory.peers().machine_count(), 1));
+  const Duration borne =
+      std::max(kLongestPassableRoundTrip * kMachinesForEachSpared * as_slow / machines, kRoundTripAlwaysBorne);
+  return borne <= kLongestPassableRoundTrip && lag * kGradesInARoundTrip >= borne &&
+         grades.lag_of(context_.self) < lag / 2 &&
+         context_.neighbours.lateness(suspect.incarnation, context_.now()) >= borne;
 }
 
 Task<> Inquests::hold(Config config, PeerInfo suspect, bool is_silent) {
