@@ -198,7 +198,8 @@ struct Dht::Parts {
       context.directory.declare_part_time(context.self.is_part_time);
       replicas.tick();
       loads.tick();
-      context.neighbours.tick(context.now(), context.rpc.is_congested(), context.scale());
+      context.neighbours.tick(context.now(), context.rpc.is_congested() || context.rpc.are_several_machines_swamped(),
+                              context.scale());
       gossip.excuse_lateness(context.neighbours.excuse());
       self_check.tick();
       makeup_finder.tick();

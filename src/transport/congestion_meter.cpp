@@ -14,7 +14,8 @@ namespace {
 constexpr Duration kMemory = 1200ms;
 // A queue delivers all the time, so none stands that nobody has reported for this long.
 constexpr Duration kReportsOfAQueueApart = 300ms;
-// Searches get round a few machines with this strain, but writes do not, and suspensions would spread.
+// Such machines are heard seldom.
+constexpr Duration kSwampedRemembered = 4s;
 constexpr double kStrainOfASwampedMachine = 8;
 constexpr size_t kSeveralMachines = 3;
 // Peers that have fallen quiet count as content, or the last few that speak would be a majority.
@@ -175,7 +176,9 @@ void CongestionMeter::add_own_wait(Duration waited) {
   elsewhere_ =
       std::max(reached_elsewhere(&Report::queue), std::min(elsewhere_, kMostRemembered) - (elapsed / kTimeForEachFade));
   const Strains by_place = strains_by_place(kMemory);
-  are_several_swamped_ = by_place[kSeveralMachines - 1] > kStrainOfASwampedMachine;
+  if (by_place[kSeveralMachines - 1] > kStrainOfASwampedMachine) {
+    several_swamped_until_ = judged_at_ + kSwampedRemembered;
+  }
   const double at_very_worst = strains_by_place(kReportsOfAQueueApart).front();
   const double at_worst = std::min(at_very_worst, by_place[1]);
   if (at_worst > 2) {
@@ -206,8 +209,7 @@ Duration CongestionMeter::congestion() const {
 }
 
 bool CongestionMeter::suspects_queue() const {
-  return congestion() >= kCongested || (are_several_swamped_ && clock_.now() <= judged_at_ + kMemory) ||
-         line_.suspected() >= 2 * kCongested;
+  return congestion() >= kCongested || line_.suspected() >= 2 * kCongested;
 }
 
 bool CongestionMeter::is_congested() const { return suspects_queue() || pressure_.has_lasted(); }

@@ -56,6 +56,7 @@ class CongestionMeter {
   Report report() const;
   Duration congestion() const;
   bool is_congested() const;
+  bool are_several_swamped() const { return clock_.now() < several_swamped_until_; }
   // See LossMeter.
   double share_lost() const { return lost_.lost; }
   Duration queue_of_a_surge() const { return surge_.is_on() ? line_.standing() : 0us; }
@@ -103,7 +104,7 @@ class CongestionMeter {
   Duration in_line_{};
   LossMeter::Shares lost_;
   Duration elsewhere_{};
-  bool are_several_swamped_ = false;
+  Time several_swamped_until_{};
 };
 
 }  // namespace mosaic::transport

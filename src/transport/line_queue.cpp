@@ -20,7 +20,8 @@ constexpr Duration kBeatAndDelay = 1500ms;
 constexpr Duration kLeftTogether = 50ms;
 constexpr size_t kQuickestOfAVolley = 16;
 constexpr size_t kMaxPaths = 16;
-constexpr Duration kPathLife = 30s;
+// Over a witness's gap between calls. A path that is no longer timed would keep what it crept in an overload.
+constexpr Duration kPathLife = 7s;
 // A path that has become longer is followed by this much a second.
 constexpr Duration kCreep = 10ms;
 
@@ -60,7 +61,7 @@ void LineQueue::note_queues_elsewhere() { queues_until_ = clock_.now() + kQueues
 void LineQueue::time_path(Address to, Duration round_trip) {
   const Time now = clock_.now();
   // A path that is first timed in an overload would pass its queue off as distance.
-  const bool is_late = now < queues_until_ && now > started_at_ + kQueuesRemembered;
+  const bool is_late = has_had_queues_elsewhere() && now > started_at_ + kQueuesRemembered;
   const auto timed_at = [](const auto& entry) { return entry.second.timed_at; };
   Path& path = paths_.try_emplace(to, now, is_late ? std::min(round_trip, reach() * 2 / 3) : round_trip).first->second;
   const Duration unseen = std::min<Duration>(now - std::exchange(path.timed_at, now), 1s);

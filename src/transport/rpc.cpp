@@ -119,6 +119,10 @@ Duration Rpc::congestion() const { return parts_->meter.congestion(); }
 
 bool Rpc::is_congested() const { return parts_->meter.is_congested(); }
 
+bool Rpc::do_several_machines_queue() const { return parts_->meter.line().has_had_queues_elsewhere(); }
+
+bool Rpc::are_several_machines_swamped() const { return parts_->meter.are_several_swamped(); }
+
 Duration Rpc::queue_of_a_surge() const { return parts_->meter.queue_of_a_surge(); }
 
 const Pressure& Rpc::pressure() const { return parts_->meter.pressure(); }

@@ -90,6 +90,10 @@ class Rpc {
   Duration congestion() const;
   // Whether work that can wait should.
   bool is_congested() const;
+  // Whether two other machines have had queues of 100 ms in the last seconds. Their datagrams show that at once.
+  bool do_several_machines_queue() const;
+  // Likewise three, of 400 ms. Searches get round those, but writes do not, and suspensions would spread.
+  bool are_several_machines_swamped() const;
   // The queue on this peer's line, if requests have suddenly come much faster than usual. Otherwise zero.
   Duration queue_of_a_surge() const;
   const Pressure& pressure() const;

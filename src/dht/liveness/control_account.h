@@ -25,11 +25,12 @@ class ControlAccount {
   static constexpr double kOverdraftStep = 16;
 
   // Call it with each beat. From then on a call costs `price`, which is 1 in a team. Savings are for deaths, so
-  // while the network `has_queues` only a full account covers a call.
+  // while the network `has_queues` only a full account covers a call. It then fills half as fast, since the routine
+  // heartbeats have doubled.
   void tick(double price, bool has_queues) {
     kept_back_ = has_queues ? kMostSaved - 1 : 0;
     price_ = price;
-    balance_ = std::min(kMostSaved, balance_ + kForEachBeat);
+    balance_ = std::min(kMostSaved, balance_ + (kForEachBeat / (has_queues ? 2 : 1)));
   }
 
   // Whether the calls may go now. Their number does not decide that, or the cheap would starve the dear.

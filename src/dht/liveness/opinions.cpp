@@ -52,7 +52,11 @@ void Opinions::hear_referee(Incarnation referee, bool has_reached, Duration roun
 
 Duration Opinions::time_allowed() const {
   // Among teams, a queue at any other member may be an overload, which suspensions would add to.
-  const auto slowest = std::chrono::duration_cast<Duration>(scale_ * std::ranges::max(paths_ | std::views::values));
+  std::vector<Duration> paths;
+  std::ranges::copy(paths_ | std::views::values, std::back_inserter(paths));
+  std::ranges::sort(paths, std::greater());
+  const auto slowest =
+      std::chrono::duration_cast<Duration>(scale_ * paths[std::min(queues_overlooked_, paths.size() - 1)]);
   const Duration took = quorum_took_.value_or(0s);
   return std::max(patience_ + (kTimesTheReferees / 2 * took), kTimesTheReferees * std::max(took, slowest));
 }

@@ -23,6 +23,8 @@ class Opinions {
   // The referees give up at `patience`. `paths` has a guess at the round trip to each. See Context::scale.
   Opinions(Duration patience, std::map<Incarnation, Duration> paths, double scale);
 
+  // For a suspect that has shown no queue. One other member's is then a bad line, and no sign of an overload.
+  void overlook_one_queue() { queues_overlooked_ = 1; }
   void hear_suspect(Duration now) { echo_at_ = now; }
   void hear_referee(Incarnation referee, bool has_reached, Duration round_trip, Duration now);
 
@@ -41,6 +43,7 @@ class Opinions {
   double scale_;
   std::set<Incarnation> missing_;
   size_t failed_ = 0;
+  size_t queues_overlooked_ = 0;
   std::optional<Duration> echo_at_;
   // Beyond the patience, until enough referees had failed.
   std::optional<Duration> quorum_took_;

@@ -86,10 +86,15 @@ void Inquests::open(Incarnation suspect, bool is_silent) {
     swamped.found_late_at = context_.now();
     swamped.next_inquest = context_.now() + (kVerdictLife / 2);
     on_verdict_();
-  } else if (!context_.neighbours.has_queues() && context_.account.spend(ControlAccount::Need::epoch)) {
+  } else if (!is_overloaded() && context_.account.spend(ControlAccount::Need::epoch)) {
     context_.neighbours.edit(suspect, context_.now()).next_inquest = Time::max();
     tasks_.spawn(hold(*config, peer, is_silent));
   }
+}
+
+// The excuse follows the congestion only with the next heartbeat.
+bool Inquests::is_overloaded() const {
+  return context_.neighbours.has_queues() || (context_.has_teams() && context_.rpc.is_congested());
 }
 
 bool Inquests::is_swamped(const PeerInfo& suspect) const {
@@ -150,6 +155,15 @@ Task<Inquests::Finding> Inquests::examine(Config config, PeerInfo suspect, bool 
     co_return Finding::nothing;
   }
   Opinions opinions(head_start + patience, guess_paths(referees, suspect), context_.neighbours.scale());
+  const Duration queued = kSignOfQueue + round_trips;
+  const Grades& grades = context_.directory.grades();
+  const auto has_queue = [&] {
+    return context_.neighbours[suspect.incarnation].recent_round_trip(context_.now()) > queued ||
+           grades.lag_of(suspect) >= kGradeOfAQueue;
+  };
+  if (!has_queue()) {
+    opinions.overlook_one_queue();
+  }
 
   Promise<> news(context_.clock());
   Timer alarm(context_.clock());
@@ -183,16 +197,12 @@ Task<Inquests::Finding> Inquests::examine(Config config, PeerInfo suspect, bool 
       open(other, true);
     }
   }
-  const Duration queued = kSignOfQueue + round_trips;
-  const Grades& grades = context_.directory.grades();
-  const bool has_queue = context_.neighbours[suspect.incarnation].recent_round_trip(context_.now()) > queued ||
-                         grades.lag_of(suspect) >= kGradeOfAQueue;
   // One machine's queue is a bad line. Grades tell of a new one a second before heartbeats do.
   // Among hundreds of machines many always lag, so that excuses only a queue which a publish can get through.
   const bool do_many_lag =
-      grades.do_many_machines_lag(kGradeOfAQueue) &&
+      (grades.do_many_machines_lag(kGradeOfAQueue) || context_.rpc.do_several_machines_queue()) &&
       context_.neighbours.lateness(suspect.incarnation, context_.now()) < kLongestPassableRoundTrip;
-  bool may_be_overload = context_.has_teams() && (has_queue || !opinions.missing().empty()) &&
+  bool may_be_overload = context_.has_teams() && (has_queue() || !opinions.missing().empty()) &&
                          (machines_further_than(queued) > 1 || do_many_lag);
   // The suspect's own grade may still be in its queue, and comes before another inquest ends.
   if (do_many_lag && opinions.finding() == Finding::late) {

@@ -32,6 +32,7 @@ class Inquests {
   // without them. That needs no referee, and no overload excuses it.
   bool is_swamped(const PeerInfo& suspect) const;
   Task<> open_after(Incarnation suspect, Duration wait);
+  bool is_overloaded() const;
   Task<> hold(Config config, PeerInfo suspect, bool is_silent);
   Task<Finding> examine(Config config, PeerInfo suspect, bool is_silent);
   size_t machines_further_than(Duration round_trip) const;

@@ -21,6 +21,7 @@ struct Row {
   Duration path_of_last = 1ms;
   std::optional<Duration> echo = std::nullopt;
   double scale = 1;
+  bool overlooks_one_queue = false;
 
   Opinions::Finding finding = nothing;
   std::optional<Duration> decided_at = std::nullopt;
@@ -40,6 +41,11 @@ const std::vector<Row> kRows = {
     {.rule = "a silent one is waited for", .referees = "nnnn-", .finding = late, .decided_at = 800ms},
     {.rule = "which gives the suspect no more", .referees = "nnnn-", .echo = 600ms, .finding = late},
     {.rule = "a queue at another member may be an overload", .referees = "nnnnn", .path_of_last = 500ms},
+    {.rule = "unless the suspect has none",
+     .referees = "nnnnn",
+     .path_of_last = 500ms,
+     .overlooks_one_queue = true,
+     .finding = late},
     {.rule = "though not among few", .referees = "nnnnn", .path_of_last = 500ms, .scale = 0, .finding = late},
 };
 
@@ -50,6 +56,9 @@ TEST(Opinions, FollowEachRule) {
       paths[Incarnation{number}] = number == row.referees.size() ? row.path_of_last : 1ms;
     }
     Opinions opinions(kPatience, paths, row.scale);
+    if (row.overlooks_one_queue) {
+      opinions.overlook_one_queue();
+    }
     for (const auto& [referee, path] : paths) {
       if (const char says = row.referees[static_cast<size_t>(referee) - 1]; says != '-') {
         opinions.hear_referee(referee, says == 'y', path, kPatience + row.delay);

@@ -29,6 +29,16 @@ class QueuedNetwork : public Trial {
  public:
   QueuedNetwork() : Trial({.peers = kPeers, .machines = kMachines, .round_trip = 1ms}) {}
 
+  // Ordinary moves that are still due would otherwise pass for the overload's doing.
+  void finish_balancing() {
+    traffic.set_rates({});
+    for (int spells = 0; epochs(run(25s)) > 0; ++spells) {
+      check(spells < 10, "an idle network stops moving ranges");
+    }
+    traffic.set_rates(usual_rates());
+    run(5s);
+  }
+
   // They fill within 4 s, and then breathe by a quarter. A datagram waits at the slower machine, and the fullest drop a
   // third.
   void fill_queues(Depths depths) {
@@ -85,6 +95,7 @@ struct Cost {
 // Requires that nobody loses a seat, and that the network is idle 15 s afterwards.
 Cost cost_of_overload(Depths depths) {
   QueuedNetwork network;
+  network.finish_balancing();
   const auto seats = network.seats();
   network.fill_queues(depths);
   const Spell overload = network.run(40s);
@@ -113,11 +124,8 @@ TEST(DeepQueues, OfSecondsAtAllMachinesCostLittleAndNoEpoch) {
 
 TEST(DeepQueues, ThatLeaveLeasesJustAliveCostLittleAndNoEpoch) {
   const Cost cost = cost_of_overload({.slow = 1500ms, .middling = 1s, .quick = 600ms});
-  ASSERT_LE(cost.control_rate, 1.01 * kMostUnderLoad);
-  ASSERT_EQ(cost.epochs, 0);
-  if (cost.control_rate > kMostUnderLoad) {
-    GTEST_SKIP() << "expected failure: control-just-over-its-budget";
-  }
+  EXPECT_LE(cost.control_rate, kMostUnderLoad);
+  EXPECT_EQ(cost.epochs, 0);
 }
 
 TEST(DeepQueues, AtAThirdOfTheMachinesSuspendFewHolders) {
