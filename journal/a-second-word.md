@@ -40,8 +40,27 @@ By induction no honest peer has a fact that one peer made up, so any honest peer
 
 That would double the gossip's datagrams if all routes were checked. So an ordinary step is believed, and the range outbids a false one. That needs no new kind of fact.
 
+## What it costs
+
+In the simulator, against the commit before. Seeds 1 to 3, and one among 480 peers.
+
+| | before | now |
+| --- | --- | --- |
+| `mosaic-stress calm`, 120 peers: datagrams a second | 4,769, 4,758, 4,822 | 4,799, 4,773, 4,760 |
+| its search p99, ms | 53.7, 51.5, 52.9 | 51.3, 51.9, 52.3 |
+| the same among 480 | 13,941 and 55.1 | 13,970 and 57.2 |
+| one retirement reaches 200 lone peers that are 50 ms of round trip apart, s | 0.25, 0.55, 0.55 | 0.85, 0.75, 0.85 |
+| an import of 2,000 does, s | 2.65, 2.35, 2.40 | 2.90, 2.95, 2.95 |
+| its datagrams at each peer | 1,207, 1,213, 1,214 | 1,362, 1,349, 1,345 |
+
+Seconding took 2.2 datagrams a peer for one retirement. The only steady cost is that of the cross-checks, a tenth of a datagram in a peer's second.
+`partition_tenth` sent up to 2% more, and `two_machines_lost` 1%. On seed 3 the latter missed its limit for the busiest peer's reads, with 2.21 times the mean where it had 1.96. We did not trace that.
+Nothing was measured above 480 peers, nor what a start with 120,000 routes pays. The gossip's benchmarks run without doubts.
+
 ## Wrong guesses
 
+- **"An entry that three holders have and one lacks is that one's fault."** After an overload, writes that timed out got honest peers accused. Now the accused first compares its copy. In 57 random runs, 18 of them with recoveries and freezes, nobody was accused.
+- **"Only a serving holder should second a plan."** After a power cut everywhere the holders denied each other's stored retirement, and 9 of 20 seeds found a vocabulary without it.
 - **"A route that displaces nothing needs no check."** A restarted peer that fills its table from the liar becomes the second witness, and then all believe. So first routes are checked too, by 13 bytes each. Our first cure still believed them at once while the peer knew nobody to ask, and 15 of 15 were misled.
 - **"The clock can follow the second highest reading."** A peer whose clock really is the fastest then dates its copies ahead, and an old copy passed for young. Now one peer can hasten the others by a sixteenth.
 - **"What a holder finds in its own store is first-hand."** It is its first holder's word. One flipped bit in a forwarded retirement left an honest holder with a false plan for good, and the others named it for that.
@@ -55,7 +74,7 @@ The price: a hand-in that takes over 5 minutes, or over an hour after a recovery
 
 ## Flipped bits
 
-The liar flipped one bit in a fifth of its datagrams for 10 minutes, under two requests a second. Postings count unless their word, a word that handed them over meanwhile, or their record was at the liar.
+Before the hubs' checksums and the second look at missing entries, the liar flipped one bit in a fifth of its datagrams for 10 minutes, under two requests a second. Postings count unless their word, a word that handed them over meanwhile, or their record was at the liar.
 
 | peers | seeds | postings lacking, wrong searches, exits, crashes | liar named | complete searches |
 | --- | --- | --- | --- | --- |
