@@ -12,6 +12,7 @@ namespace mosaic::relay {
 namespace {
 
 constexpr size_t kRelaysInARace = 3;
+constexpr size_t kMostShunned = 8;
 // Four searches at once, or eight publishes. With more, all would be late once they fill the quota, and none complete.
 constexpr uint64_t kUploadToAdmitFor = uint64_t{128} << 10;
 constexpr Duration kRaceTime = 1s;
@@ -37,7 +38,8 @@ Finder::Finder(Client client) : client_(std::move(client)), clock_(client_.runti
                               },
                           .on_silence =
                               [this](Address relay) {
-                                shunned_ = relay;
+                                shunned_.push_front(relay);
+                                shunned_.resize(std::min(shunned_.size(), kMostShunned));
                                 due_.set();
                               }});
   tasks_.spawn(keep_seated());
@@ -71,13 +73,10 @@ Task<Duration> Finder::review() {
   ClientPort& port = client_.port;
   peers_at_review_ = client_.peers.count();
   way_at_review_ = client_.way();
-  const std::vector<dht::PeerInfo> relays =
-      draw_relays(client_.peers, client_.runtime.random, kRelaysInARace, [this](const dht::PeerRow& row) {
-        return row.info.address != shunned_ && (way_at_review_ != Way::ipv6 || row.ipv6_host());
-      });
+  const std::vector<dht::PeerInfo> relays = draw_unshunned();
   if (relays.empty() || !needs(relays.front().address)) {
     do_without();
-    co_return std::exchange(shunned_, {}) != Address() ? kRaceTime : kLongestPause;
+    co_return std::exchange(shunned_, {}).empty() ? kLongestPause : kRaceTime;
   }
   const bool are_all = relays.size() < kRelaysInARace;
   std::vector<Seat> wanted;
@@ -103,13 +102,29 @@ Task<Duration> Finder::review() {
     co_return kRenewalGap;
   }
   // While nobody answers it goes on waiting, or the line's return would find it sending directly.
-  if ((++failures_ > 1 || are_all) && outcome.was_answered && port.is_waiting()) {
+  const bool has_no_other = (++failures_ > 1 || are_all) && outcome.was_answered && port.is_waiting();
+  if (has_no_other && shunned_.size() > 1) {
+    shunned_.resize(1);
+  } else if (has_no_other) {
     client_.runtime.log.warn("no relay has a seat for this peer, so it calls every peer directly until one has");
     do_without();
     shunned_ = {};
   }
   const Duration pause = kFirstPause * (1 << std::min(failures_, kMostDoublings));
   co_return port.is_waiting() ? 0s : std::min(pause, port.seat() ? kRaceTime : kLongestPause);
+}
+
+std::vector<dht::PeerInfo> Finder::draw_unshunned() {
+  const auto is_wanted = [this](const dht::PeerRow& row) {
+    return std::ranges::count(shunned_, row.info.address) == 0 && (way_at_review_ != Way::ipv6 || row.ipv6_host());
+  };
+  // The silence may have been this peer's own line's.
+  for (;; shunned_.pop_back()) {
+    std::vector<dht::PeerInfo> relays = draw_relays(client_.peers, client_.runtime.random, kRelaysInARace, is_wanted);
+    if (!relays.empty() || shunned_.size() <= 1) {
+      return relays;
+    }
+  }
 }
 
 // The directory may be of no use any more, and only the invite's peers lead back.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "dht/directory/directory.h"
 #include "dht/flow/admission.h"
 #include "relay/client_port.h"
@@ -42,6 +44,7 @@ class Finder {
   // Whether the latest review might now come out otherwise.
   bool is_outdated() const;
   bool needs(Address relay) const;
+  std::vector<dht::PeerInfo> draw_unshunned();
   // Any peer. Its refusal shows that the line works.
   std::optional<transport::Contact> draw_witness() const;
   Seat seat_to_ask_for(transport::Contact relay) const;
@@ -54,8 +57,8 @@ class Finder {
   Clock& clock_;
   size_t peers_at_review_ = 0;
   Way way_at_review_ = Way::udp;
-  // The relay that last fell silent. It is asked again only if no other will do.
-  Address shunned_;
+  // The relays that last fell silent, the latest first. They are asked again only if no other will do.
+  std::deque<Address> shunned_;
   // The latest races in a row that nobody won.
   int failures_ = 0;
   Duration gap_between_looks_{};

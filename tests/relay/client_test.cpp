@@ -59,6 +59,21 @@ TEST_F(Clients, LeaveARelayThatAnswersButPassesNothingOn) {
   EXPECT_LT(quantile(requests, 0.95), 500ms);
 }
 
+TEST_F(Clients, DoNotTakeTurnsBetweenTwoNearRelaysThatPassNothingOn) {
+  found({.relays = 3});
+  HomeClient& client = add_client();
+  const Address sound = relays.back().peer.host.address();
+  relays.back().peer.host.line().set_quality({.delay = 30ms});
+  const std::set<uint32_t> broken{relays[0].peer.host.address().host, relays[1].peer.host.address().host};
+  world.fabric().set_filter([broken, sound](Address from, Address, std::string_view) {
+    return !broken.contains(from.host) || from.port == sound.port;
+  });
+  search(client, 10, 500ms);
+  const Requests requests = search(client, 120, 500ms);
+  EXPECT_EQ(served(requests), 120);
+  EXPECT_LT(quantile(requests, 0.95), 500ms);
+}
+
 TEST_F(Clients, DoNotFloodTheirRouterWhenTheLineReturns) {
   found({.peers = 40});
   HomeClient& client = add_client();
