@@ -24,7 +24,7 @@ NetworkClock::NetworkClock(const Clock& clock, Store& store)
 }
 
 void NetworkClock::hear(transport::Contact from, int64_t seconds) {
-  const Duration reading = std::clamp<int64_t>(seconds, 0, UINT32_MAX) * 1s;
+  const Duration reading = std::clamp<int64_t>(seconds, 0, kHighestCredible) * 1s;
   const Time now = clock_.now();
   advance_to(others_.hear(from, reading, now).value_or(0s) / 1s);
   if (now - reading < zero_at_) {

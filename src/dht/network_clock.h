@@ -13,13 +13,17 @@ namespace mosaic::dht {
 // two others have reached, so the count can leap ahead, which at worst makes a copy seem older than it is.
 class NetworkClock {
  public:
+  static constexpr int64_t kHighestCredible = UINT32_MAX;
+
   NetworkClock(const Clock& clock, Store& store);
 
   // Above zero.
   int64_t seconds() const { return (clock_.now() - zero_at_) / 1s; }
   void hear(transport::Contact from, int64_t seconds);
-  // For a reading from this peer's own disk.
+  // For a reading from this peer's own disk, or from a decided configuration.
   void advance_to(int64_t seconds);
+  // REQUIRES: it has dated nothing.
+  void restart() { zero_at_ = clock_.now() - 1s; }
   // Saves the reading about once a minute. A restart of all peers sets the count back to it.
   void save_if_due();
 

@@ -212,7 +212,7 @@ int64_t Replica::copy_stale_at() const {
 }
 
 bool Replica::is_stale(int64_t network_seconds) const {
-  return copy_stale_at() != 0 && std::max(network_seconds, config_.planned_at) >= copy_stale_at();
+  return copy_stale_at() != 0 && network_seconds >= copy_stale_at();
 }
 
 bool Replica::tick(Time now, int64_t network_seconds, Duration deletions_kept_for) {

@@ -147,7 +147,7 @@ class Replica {
   bool is_leftover() const { return copy_.is_leftover(); }
   void set_leftover(bool is_leftover) { copy_.set_leftover(is_leftover); }
   // Whether the copy, if there is one, may keep what the other holders have deleted and forgotten by this reading of
-  // the NetworkClock, or by that of its configuration.
+  // the NetworkClock.
   bool is_stale(int64_t network_seconds) const;
   // Whether it is known not to.
   bool is_young(int64_t network_seconds) const { return copy_stale_at() != 0 && !is_stale(network_seconds); }

@@ -247,6 +247,10 @@ std::optional<Replica> Replicas::carve(Range range) {
 
 Replica& Replicas::install(Replica replica) {
   context_.network_clock.advance_to(replica.copy_dated_at());
+  // One member may be all that has run for so long, and it dates its copies by that.
+  if (const int64_t decided = replica.config().planned_at; decided <= NetworkClock::kHighestCredible) {
+    context_.network_clock.advance_to(decided);
+  }
   const Config::Times& times = replica.config().times;
   context_.rpc.shared_clock().hear(std::max(times.told, times.promised_until - kLease));
   const Key first = replica.config().range.first;
@@ -289,6 +293,9 @@ void Replicas::tick() {
   if (!replicas_.empty()) {
     context_.network_clock.save_if_due();
     horizon_.keep_ahead();
+  } else if (lineage_.digest() == 0) {
+    // Or a founder that has waited for the others would be ahead of them.
+    context_.network_clock.restart();
   }
   for (auto& [first, replica] : replicas_) {
     if (replica.tick(context_.now(), context_.network_clock.seconds(), context_.store.keeps_deletions_for())) {

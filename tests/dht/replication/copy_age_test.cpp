@@ -1,4 +1,5 @@
 // A copy's age is told by the network's clock, whatever calendars say.
+#include "dht/context.h"
 #include "tests/dht/replication/test_network.h"
 
 namespace mosaic::dht::testing {
@@ -40,6 +41,15 @@ class CopyAge : public ::testing::Test {
     network.settle();
   }
 
+  void run_only(const TestPeer& one, Duration time) {
+    std::vector<TestPeer*> others = network.live();
+    std::erase(others, &one);
+    std::ranges::for_each(others, &TestPeer::kill);
+    network.world.run_for(time);
+    std::ranges::for_each(others, &TestPeer::start);
+    network.settle(120s);
+  }
+
   // With fewer, the ranges would keep surveying for more voters.
   TestNetwork network{kVoters};
   TestPeer& holder = *network.holders(kRemoved).back();
@@ -75,6 +85,31 @@ TEST_F(CopyAge, IsNotShortenedByAClockThatHasLongRunFast) {
   back_up_and_remove();
   network.world.run_for(kDeletionsKeptFor);
   EXPECT_FALSE(is_kept_after_restoring(0s));
+}
+
+TEST_F(CopyAge, IsNotShortenedByHavingRunAlone) {
+  run_only(holder, 2 * kDeletionsKeptFor);
+  back_up_and_remove();
+  network.world.run_for(kDeletionsKeptFor);
+  EXPECT_FALSE(is_kept_after_restoring(0s));
+}
+
+TEST_F(CopyAge, IsNotLengthenedByAnotherHavingRunAlone) {
+  run_only(*network.holders(kRemoved).front(), 2 * kDeletionsKeptFor);
+  back_up_and_remove();
+  EXPECT_TRUE(is_kept_after_restoring(0s));
+}
+
+TEST(TheNetworksClock, DoesNotCountTheFoundersWait) {
+  TestNetwork network(0);
+  TestPeer& founder = network.add(kMinCopies);
+  network.world.run_for(kDeletionsKeptFor);
+  network.add();
+  TestPeer& last = network.add();
+  network.settle();
+  const auto reply = network.world.run(
+      last.running->rpc.ask<wire::HeartbeatReply>({founder.host.address()}, method::kHeartbeat, wire::Heartbeat(), 5s));
+  EXPECT_LT(reply.value().network_clock(), 60);
 }
 
 TEST(StaleCopies, AreKeptIfTheNetworksClockWentOnWithoutAnyHolder) {
