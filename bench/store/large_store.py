@@ -14,6 +14,7 @@ import threading
 import time
 from collections import Counter
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -22,12 +23,13 @@ from machines.dense_machine import drop_from_cache
 from local_network import Network, Peer, mosaic
 
 IDLE_CORES = 0.15
+BESIDE_SEARCHES = 30
 PROCESS_MADVISE, MADV_PAGEOUT = 440, 21
 EVICTED_BYTES = 8 << 20
 
 
 def usage(peers: list[Peer]) -> Counter[str]:
-    """Seconds of CPU, bytes read from the disk, and the pages that the peers' own threads have waited for."""
+    """Ticks of CPU, those of the peers' own threads, and bytes read from the disk."""
     total: Counter[str] = Counter()
     for peer in peers:
         process = Path(f"/proc/{peer.pid}")
@@ -36,12 +38,16 @@ def usage(peers: list[Peer]) -> Counter[str]:
         )
         read = int(re.findall(r"^read_bytes: (\d+)", (process / "io").read_text(), re.M)[0])
         total.update(ticks=int(fields[11]) + int(fields[12]), own_ticks=int(own[11]) + int(own[12]))
-        total.update(read=read, waits=int(own[9]))
+        total.update(read=read)
     return total
 
 
 def cpu_ms(used: Counter[str], key: str = "ticks") -> float:
     return 1000 * used[key] / os.sysconf("SC_CLK_TCK")
+
+
+def state_of_own_thread(peer: Peer) -> str:
+    return Path(f"/proc/{peer.pid}/task/{peer.pid}/status").read_text().partition("State:")[2].split()[0]
 
 
 def mapped_bytes(peer: Peer) -> int:
@@ -90,8 +96,7 @@ class Bench:
         peers, step = self._network.peers, options.images // options.steps
         for end in range(step, options.images + 1, step):
             before, entry_before = usage(peers), usage(peers[:1])
-            through = ("--only", peers[0].name, "--concurrency", options.concurrency, "--threads", 1)
-            seconds = self._network.load("preload", "--from", end - step, "--images", end, *through)["seconds"]
+            seconds = self._network.load("preload", "--from", end - step, "--images", end, *self._through_one())["seconds"]
             spent, entry = cpu_ms(usage(peers) - before), cpu_ms(usage(peers[:1]) - entry_before, "own_ticks")
             print(
                 f"to {end} images: {step / seconds:.0f} a second, and {1000 * step / spent:.0f} for each core; "
@@ -111,6 +116,17 @@ class Bench:
         self._search("at rest, at first", 100, 5)
         self._search("at rest", 100, 10)
 
+    def beside(self) -> None:
+        """Searches go to all peers while a further step is loaded."""
+        options = self._options
+        self._search("alone", BESIDE_SEARCHES, 10)
+        step = options.images // options.steps
+        more = ("--from", options.images, "--images", options.images + step, *self._through_one())
+        with ThreadPoolExecutor() as pool:
+            loading = pool.submit(self._network.load, "preload", *more)
+            self._search("beside a bulk load", BESIDE_SEARCHES, 10)
+        print(f"that took {loading.result()['seconds']:.0f} s, at {step / loading.result()['seconds']:.0f} a second")
+
     def cold(self) -> None:
         self._network.cluster("down")
         for peer in self._network.peers:
@@ -121,16 +137,26 @@ class Bench:
             for what in ("filling the cache", "little cached", "little cached"):
                 self._search(what, self._options.cold_searches, 15)
 
+    def _through_one(self) -> tuple[object, ...]:
+        return ("--only", self._network.peers[0].name, "--concurrency", self._options.concurrency, "--threads", 1)
+
     def _search(self, what: str, rate: float, seconds: int) -> None:
         peers = self._network.peers
         before = usage(peers)
         mix = ("--searches", rate, "--publishes", 0, "--removals", 0, "--zipf", 0, "--duration", seconds)
-        searches = self._network.load(*self._images, *mix)["search"]
+        states: Counter[str] = Counter()
+        with ThreadPoolExecutor() as pool:
+            running = pool.submit(self._network.load, *self._images, *mix)
+            while not running.done():
+                states.update(state_of_own_thread(peer) for peer in peers)
+                time.sleep(0.01)
+        searches = running.result()["search"]
         used, sent = usage(peers) - before, searches["sent"]
         print(
             f"{what}: p50 {searches['p50_ms']:.1f} ms, p99 {searches['p99_ms']:.1f}, {searches['complete']} of {sent} "
-            f"complete; each took {cpu_ms(used) / sent:.1f} ms of CPU and read {used['read'] / sent / 1e6:.2f} MB, "
-            f"and peers' threads waited for {used['waits'] / sent:.1f} pages",
+            f"complete; each read {used['read'] / sent / 1e6:.2f} MB and took {cpu_ms(used) / sent:.1f} ms of CPU, "
+            f"of which {cpu_ms(used, 'own_ticks') / sent:.1f} ms on the peers' own threads. "
+            f"Those waited for the disk for {1000 * len(peers) * states['D'] / states.total() / rate:.1f} ms",
             flush=True,
         )
 
@@ -138,7 +164,7 @@ class Bench:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("folder", type=Path)
-    parser.add_argument("phases", nargs="+", choices=("load", "tidy", "cold"))
+    parser.add_argument("phases", nargs="+", choices=("load", "tidy", "beside", "cold"))
     parser.add_argument("--peers", type=int, default=6)
     parser.add_argument("--images", type=int, default=100_000)
     parser.add_argument("--steps", type=int, default=4, help="of the load, which are timed apart")
