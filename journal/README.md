@@ -66,7 +66,7 @@ An entry's figures and names are those of its day. The current figures are in [P
 | subject | entries |
 | --- | --- |
 | large runs | [1,000 peers on a machine](many-peers.md), [40 machines](forty-machines.md), [200](two-hundred-machines.md), [1,000](thousand-machines.md), [60,000 peers](sixty-thousand-peers.md), [3,000 peers with faults](trial-step-a.md), [12,000 on 100 machines](trial-step-b.md), [6,000 on 24](twenty-four-machines.md) |
-| large data | [ten million images](large-collections.md), [a slice of the full size](slice.md), [what grows with the network](what-grows-with-the-network.md) |
+| large data | [ten million images](large-collections.md), [bulk loads](bulk-loads.md), [a trial at full density](dense-trial.md), [a slice of the full size](slice.md), [what grows with the network](what-grows-with-the-network.md) |
 | earlier figures | [of the first working version](first-working-version.md), [of 0.4.0](figures-of-0.4.0.md), [of 96fc6b6](figures-of-96fc6b6.md) |
 | tools | [the simulator](simulator.md), [stress rows](stress-trials.md), [models](models.md), [the promise check](promise-check.md), [the load generator](load-generator.md), [synthetic images](synthetic-images.md), [an unattended trial](unattended-trial.md), [all checks in twelve minutes](quick-checks.md), [a quicker build](quick-build.md) |
 | checks | [reviews](review.md), [thirty doubts](doubts-about-the-promises.md), [wider checks](wider-checks.md), [trying to break 0.7.0](breaking-0.7.0.md) and [its juries](breaking-the-juries.md), long checks [before 0.5.0](long-checks-after-the-fixes.md) and [before 0.6.0](long-checks-before-0.6.0.md), [forks and restores](checking-merges-from-outside.md), [searches that rest on clocks](checking-the-new-reads.md) |

@@ -60,6 +60,30 @@ confirm that: the medians of two series went from 3.1 to 3.2 µs, and from 3.5 t
 | stop a merge from asking twice for its rows | The second is one call for 2,048 rows, and fetches again what was pushed out meanwhile. |
 | check before asking ahead for a long record | The check is a system call too. |
 
+## Fetching on another thread
+
+With a tenth of the store cached, the peer's thread still asked for every page and waited for it.
+
+| option | |
+| --- | --- |
+| Make the lookups on a spare core, as a busy peer does | It holds the lists' lock while it waits, so the next write makes the peer's thread wait too. |
+| Read fewer rows while the store is cold | Answers would depend on the cache. |
+| **Make each lookup twice: on a spare core in the segments alone, and then for real** | Chosen. Segments never change, so the first needs no lock, and its answer is thrown away. |
+
+`bench/store/large_store.py cold`: six peers with 60,000 synthetic images, 20 searches a second, and two spells each, on four cores of a very busy machine. It evicts pages at random, where the kernel would favour the cells.
+
+| for one search | before | now |
+| --- | --- | --- |
+| MB read | 4.5, 4.6 | 4.5, 4.5 |
+| ms of CPU | 19, 20 | 22, 22 |
+| of that on the peers' own threads | 19, 20 | 6.0, 5.5 |
+| ms for which those wait for the disk | 3.8, 7.8 | 1.3, 1.3 |
+| p50, ms | 26, 24 | 29, 25 |
+| p99, ms | 67, 95 | 93, 63 |
+
+With 80,000 images the p99 was 50 and 94 ms. **So the aim of 60 is missed, and the p99 has not moved.** I had expected the threads to overlap their waits, but 1,100 pages take this virtual disk about as long whoever asks. Only fewer pages would help.
+The gain is a thread that is free for other requests, for a tenth more CPU. It still waits for records, and for lookups whenever two fetches are running, so that a slow disk shows at the door.
+
 ## Writes that read
 
 A new posting is tried against the image filter of every segment of its list, of which a bulk load leaves 20 to 40. A

@@ -89,6 +89,19 @@ Those in `tests/system` are now gathered in `test_sync_*.py`, nearly all under t
 Larger collections were not timed. Every publish reads the whole catalogue, and one with a new picture also the looks of all that was removed, replaced or withdrawn.
 A removal reads each file again for its former ids. So does a folder's first sync, if the publisher has removals or withdrawals that no sync has noted.
 
+### A million unchanged files
+
+`sync_plan_cost`, one busy run each. The aim was 300 MiB and 10 s. Each row adds to the one before.
+
+| | MiB that planning adds | s of CPU |
+| --- | --- | --- |
+| a copy of the holdings, and maps of the files | 1,106 | 32 |
+| writes are tried out in place and taken back; sorted arrays find the files | 115 | 18 to 22 |
+| files are visited in the order of the holdings, and images are hashed | 115 | 6.4 |
+
+Over half of the second row's time was spent missing the cache in two trees. **The files and their listings themselves take 1.3 GiB**, so a whole sync misses the aim. It would have to drop an unchanged file as soon as it is seen,
+but any file may be the twin or the rescan of a later one. The catalogue is also no longer held whole as JSON, which we did not measure.
+
 ## What no sync can know
 
 - Files that hold one picture and swap names leave the folder as it was.
