@@ -96,7 +96,9 @@ class Bench:
         peers, step = self._network.peers, options.images // options.steps
         for end in range(step, options.images + 1, step):
             before, entry_before = usage(peers), usage(peers[:1])
-            seconds = self._network.load("preload", "--from", end - step, "--images", end, *self._through_one())["seconds"]
+            seconds = self._network.load("preload", "--from", end - step, "--images", end, *self._through_one())[
+                "seconds"
+            ]
             spent, entry = cpu_ms(usage(peers) - before), cpu_ms(usage(peers[:1]) - entry_before, "own_ticks")
             print(
                 f"to {end} images: {step / seconds:.0f} a second, and {1000 * step / spent:.0f} for each core; "
