@@ -48,6 +48,7 @@ constexpr Duration kStrayPatience = 35s;
 constexpr double kBytesWorthASecond = 15'000;
 // A look asks over 70 peers. Each fruitless one, up to this many, lengthens the rest before the next.
 constexpr int kMostRestsInOne = 4;
+constexpr Duration kSparesExpectedFor = 160s;
 // One hot key cannot be divided, so splitting for load has to stop somewhere.
 constexpr int kExtraDepth = 3;
 // Roughly, over the whole network.
@@ -121,6 +122,23 @@ bool Balancer::awaits_sleeper(const Config& config) const {
                              [&](const PeerInfo& absent) { return absent.is_part_time || is_worth_a_wait; });
 }
 
+double Balancer::share_of_newcomer() const {
+  return std::lerp(kNewcomerAmongFew, kNewcomerAmongMany, context_.scale());
+}
+
+bool Balancer::hears_of_newcomers() const {
+  const bool expects_spares = context_.has_teams() && context_.now() < spares_expected_until_ &&
+                              context_.directory.peer_count() <= peers_with_spares_;
+  return loads_.count_peers_below(share_of_newcomer()) >= (expects_spares ? kHolders : 1);
+}
+
+void Balancer::expect_spares() {
+  spares_expected_until_ = context_.now() + kSparesExpectedFor;
+  peers_with_spares_ = context_.directory.peer_count();
+}
+
+double Balancer::most_bearable_data() const { return std::max(kBusy.data, loads_.harmless_share_of_data()); }
+
 void Balancer::watch() {
   const wire::Load& own = loads_.own();
   const bool balances = context_.options.balance;
@@ -128,8 +146,6 @@ void Balancer::watch() {
   // So it is in an overload, in which reads turn from the slow to the quick.
   const bool moves = balances && !context_.directory.peers().has_mass_outage() && !context_.neighbours.has_queues() &&
                      !context_.rpc.pressure().has_lasted();
-  const bool has_newcomer =
-      loads_.hears_of_peer_below(std::lerp(kNewcomerAmongFew, kNewcomerAmongMany, context_.scale()));
   Share most;
   double loosest = 1;
   bool has_misfit = false;
@@ -156,8 +172,7 @@ void Balancer::watch() {
     const Time due = context_.now() + std::chrono::duration_cast<Duration>(patience * (1 + context_.scale()));
     trouble = !goes_on ? Trouble{} : trouble.look_at == Time::max() ? Trouble{due} : trouble;
   };
-  const double busy_data =
-      has_newcomer ? 1 : std::max(kBusy.data, has_full_holder ? 0 : loads_.harmless_share_of_data());
+  const double busy_data = hears_of_newcomers() ? 1 : has_full_holder ? kBusy.data : most_bearable_data();
   note(data_, moves ? most.data > busy_data && !data_shifts : has_full_holder, kDataPatience);
   note(reads_, ((moves && most.reads > kBusy.reads) || (balances && has_misfit)) && !reads_fall, kReadPatience);
   note(strays_, moves && context_.scale() * (1 - loosest) > kLoosestTie, kStrayPatience);
@@ -165,6 +180,9 @@ void Balancer::watch() {
 
 void Balancer::tick() {
   const size_t peers = context_.directory.peer_count();
+  if (!loads_.is_founded()) {
+    expect_spares();
+  }
   for (const Replica* replica : led()) {
     // All ranges are due at the same moment, and a large network could not gossip that many routes at once.
     if (replica->config().range.depth < natural_depth(peers) &&
@@ -214,6 +232,12 @@ Task<bool> Balancer::reshape_or_move() {
   Offers offers;
   for (wire::Offer& offer : co_await loads_.ask_near(led().at(context_.runtime.random.below(led().size()))->config())) {
     offers.emplace(from_wire(offer.peer()).id, std::move(offer));
+  }
+  const auto is_newcomer = [this](const wire::Offer& offer) {
+    return loads_.is_below(offer.load(), share_of_newcomer());
+  };
+  if (std::cmp_less(std::ranges::count_if(offers | std::views::values, is_newcomer), kHolders)) {
+    expect_spares();
   }
   double best = 0;
   Config config;
@@ -276,14 +300,17 @@ double Balancer::worth(const Replica& replica, const std::vector<PeerInfo>& team
   const double holders_reads = loads_.share_of_holders(replica.config()).reads;
   double gain = 0;
   double most_allowed = kFairShare;
+  bool is_too_full = false;
   for (const PeerInfo& giver :
        holders | std::views::filter([&](const PeerInfo& peer) { return !includes(team, peer.id); })) {
     const wire::Load& load = offers.at(giver.id).load();
     const Share before{loads_.share(load).data, std::min(loads_.share(load).reads, holders_reads)};
     gain += load.capacity() * (strain(before) - strain(before + (relief * (-1 / load.capacity()))));
     most_allowed = std::max(most_allowed, kWellUnder * before.largest());
+    is_too_full |= load.full() || before.data > most_bearable_data();
   }
   int copies = 0;
+  bool has_newcomer = false;
   for (const PeerInfo& taker :
        team | std::views::filter([&](const PeerInfo& peer) { return !includes(holders, peer.id); })) {
     const wire::Offer& offer = offers.at(taker.id);
@@ -294,6 +321,12 @@ double Balancer::worth(const Replica& replica, const std::vector<PeerInfo>& team
     }
     gain -= offer.load().capacity() * (strain(after) - strain(loads_.share(offer.load())));
     ++copies;
+    has_newcomer |= loads_.is_below(offer.load(), share_of_newcomer());
+  }
+  // A spare that fits no team stays empty, and must not keep the teams trading ranges among themselves.
+  if (context_.has_teams() && !has_newcomer && !is_too_full &&
+      context_.now() < std::min(reads_.look_at, strays_.look_at)) {
+    return 0;
   }
   const auto cohesion = [&](const std::vector<PeerInfo>& peers) {
     double sum = 0;

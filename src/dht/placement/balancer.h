@@ -28,6 +28,11 @@ class Balancer {
   // Whether the team stays as it is for a holder that is away. A part-time one will probably be back. Any other is
   // waited for until that has cost as much as dissolving the team would.
   bool awaits_sleeper(const Config& config) const;
+  double share_of_newcomer() const;
+  bool hears_of_newcomers() const;
+  // For a while, or until more peers come, the few empty ones are spares that make no team.
+  void expect_spares();
+  double most_bearable_data() const;
   void watch();
   bool is_due() const { return context_.now() >= std::min({data_.look_at, reads_.look_at, strays_.look_at}); }
   Task<> look();
@@ -46,6 +51,8 @@ class Balancer {
   // What this peer held when it last saw that change sharply.
   float steady_bytes_ = 0;
   float peak_reads_ = 0;
+  Time spares_expected_until_;
+  size_t peers_with_spares_ = 0;
   bool looking_ = false;
   TaskScope tasks_;
 };

@@ -28,6 +28,8 @@ constexpr Duration kSampleInterval = 10s;
 // Times that, at a peer of a large network that leads no range, and so decides nothing by the mean.
 constexpr int kFollowersSampleGaps = 6;
 constexpr Duration kSampleLife = 90s;
+// From when all ranges have routes until all their holders have counted them.
+constexpr Duration kTimeToTellFounders = 2 * kHeartbeatInterval;
 // Growth by this factor brings newcomers that should not wait to be sampled by chance.
 constexpr double kGrowthWorthSampling = 1.02;
 constexpr size_t kPeersResampled = 24;
@@ -124,11 +126,13 @@ double Loads::reads_of_holders(const Config& config) const {
   return typical_reads() * std::max(share_of_holders(config).reads, trust * share(own()).reads);
 }
 
-bool Loads::hears_of_peer_below(double limit) const {
-  return std::ranges::any_of(samples_ | std::views::values, [&](const Sample& sample) {
-    return !sample.load.unreliable() &&
-           std::max(sample.load.ranges() / sample.load.capacity() / mean_ranges_, share(sample.load).largest()) < limit;
-  });
+size_t Loads::count_peers_below(double limit) const {
+  return std::ranges::count_if(samples_ | std::views::values,
+                               [&](const Sample& sample) { return is_below(sample.load, limit); });
+}
+
+bool Loads::is_below(const wire::Load& load, double limit) const {
+  return !load.unreliable() && std::max(load.ranges() / load.capacity() / mean_ranges_, share(load).largest()) < limit;
 }
 
 void Loads::average_reads() {
@@ -157,6 +161,10 @@ void Loads::tick() {
   std::erase_if(samples_, [&](const auto& entry) { return now - entry.second.taken > kSampleLife; });
   average_samples();
   const auto peers = static_cast<double>(context_.directory.peer_count());
+  founded_by_ = context_.directory.covers_ring() ? std::min(founded_by_, now + kTimeToTellFounders) : Time::max();
+  if (!is_founded()) {
+    return;
+  }
   // Those that return from an outage are no newcomers.
   const bool may_have_grown = own().ranges() > 0 && !context_.directory.peers().has_mass_outage();
   const bool has_grown = may_have_grown && peers > kGrowthWorthSampling * peers_when_sampled_;
@@ -272,8 +280,8 @@ void Loads::average_samples() {
 }
 
 void Loads::heard(Address from, const wire::Load& load) {
-  // Before the founding every peer is empty, which says nothing of the mean afterwards.
-  if (load.capacity() > 0 && (context_.directory.has_routes() || from == context_.self.address)) {
+  // A founder that has yet to hear of its ranges would lower the mean, and pass for a newcomer as long as samples live.
+  if (load.capacity() > 0 && (load.ranges() > 0 || is_founded() || from == context_.self.address)) {
     samples_[from] = {context_.now(), load};
   }
 }

@@ -55,8 +55,12 @@ class Loads {
   double harmless_share_of_data() const;
   // Their mean rate, or nearly this peer's own if that is more. For a capacity of 1.
   double reads_of_holders(const Config& config) const;
-  // Whether a sampled, reliable peer has less than this share, both of the load and of the ranges.
-  bool hears_of_peer_below(double limit) const;
+  // Whether its peer is reliable and has less than this share, both of the load and of the ranges.
+  bool is_below(const wire::Load& load, double limit) const;
+  // Of the sampled ones.
+  size_t count_peers_below(double limit) const;
+  // Whether a peer that has no range was dealt none.
+  bool is_founded() const { return context_.now() >= founded_by_; }
 
   // Offers from the peers near the range, and from all that hold any range with this one.
   Task<std::vector<wire::Offer>> ask_near(const Config& config);
@@ -119,6 +123,7 @@ class Loads {
   const bool has_restarted_;
   Time averaged_at_;
   double peers_when_sampled_ = 0;
+  Time founded_by_ = Time::max();
   Time next_sample_{};
   Time next_sync_check_{};
   Time resampled_at_{};
