@@ -192,7 +192,8 @@ Task<> Writer::send_from(QueueId id) {
       co_await turns_.wait();
       continue;
     }
-    const bool is_extra = id.retries || (id.background && context_.rpc.is_congested());
+    // Urgent work has a pace of its own, which the account's half a message a second would undercut.
+    const bool is_extra = id.retries || (id.takes_turns && context_.rpc.is_congested());
     const bool has_lasted = failures++ >= kPassingFailures;
     const bool is_scout = context_.now() >= next_scout_;
     if (is_extra && !account.spend(id.retries && (!has_lasted || is_scout) ? Odds::good : Odds::poor)) {
