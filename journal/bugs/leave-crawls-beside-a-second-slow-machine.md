@@ -11,4 +11,4 @@ The serving one's had not ended after 70 to 160 s, in 4 of 4 runs, and said noth
 
 **Not tried.** Wait for it when a leaver is the last holder elsewhere. It was found in the last hour before 0.6.0.
 
-**Test.** `KnownStops.OneOfTwoSlowLonePeersLeaves` expects the failure.
+**Test.** `KnownStops.OneOfTwoSlowLonePeersLeaves` is skipped when it shows, which it now does for 2 of 60 seeds.

@@ -335,8 +335,12 @@ bool leaves_beside_a_lone_peer(bool that_stutters, uint64_t seed) {
 
 TEST(KnownStops, OneOfTwoSlowLonePeersLeaves) {
   EXPECT_TRUE(leaves_beside_a_lone_peer(false, 1));
-  expect_open_bug("leave-crawls-beside-a-second-slow-machine",
-                  std::ranges::all_of(std::views::iota(1U, 9U), std::bind_front(leaves_beside_a_lone_peer, true)));
+  // Whether it shows depends on the draw, which any change to the peers alters.
+  const auto left = std::ranges::count_if(std::views::iota(1U, 9U), std::bind_front(leaves_beside_a_lone_peer, true));
+  ASSERT_GE(left, 5);
+  if (left < 8 && !HasFailure()) {
+    GTEST_SKIP() << "expected failure: leave-crawls-beside-a-second-slow-machine";
+  }
 }
 
 }  // namespace

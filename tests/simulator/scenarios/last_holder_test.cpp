@@ -13,7 +13,9 @@ TEST(LastHolder, WitnessesReplaceItFromTheDisksOfThoseThatWereDropped) {
   ASSERT_EQ(simulation.world.run(simulation.users.publish(simulation.cluster.peer(0), image)), Answer::complete);
   const std::vector<Peer*> holders = simulation.cluster.holders_of(image.picture.id.key);
 
+  // Neither a stranger nor a witness that stands in gets a copy.
   simulation.censor.forbid({.method = dht::method::kOffer});
+  simulation.censor.forbid({.method = dht::method::kDifference});
   for (size_t dropped = 1; dropped < holders.size(); ++dropped) {
     simulation.world.fabric().isolate(holders[dropped]->host.address());
   }
