@@ -41,6 +41,8 @@ struct Neighbour {
   Time next_inquest{};
   Time refereed_at = Time::min();
   Time doubted_at = Time::min();
+  // The first of the inquests in a row that have got no echo.
+  std::optional<Time> unechoed_since;
   Time found_late_at = Time::min();
 
   // Trials.

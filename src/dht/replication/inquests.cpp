@@ -144,6 +144,19 @@ transport::Rpc::Call Inquests::probe(const PeerInfo& peer, wire::Probe question,
                             {.timeout = kLongestReply, .resend = false}, std::move(on_reply));
 }
 
+Task<> Inquests::await_echo(PeerInfo suspect, std::weak_ptr<std::function<void()>> on_echo) {
+  const Time now = context_.now();
+  Neighbour& known = context_.neighbours.edit(suspect.incarnation, now);
+  known.unechoed_since = known.doubted_at > now - kVerdictLife ? known.unechoed_since.value_or(now) : now;
+  const transport::Rpc::Call call = probe(suspect, {}, [&](bool /*reached*/, Duration /*round_trip*/) {
+    context_.neighbours.edit(suspect.incarnation, context_.now()).unechoed_since.reset();
+    if (const auto handler = on_echo.lock()) {
+      (*handler)();
+    }
+  });
+  co_await Sleep(context_.clock(), kLongestPassableRoundTrip);
+}
+
 Task<Inquests::Finding> Inquests::examine(Config config, PeerInfo suspect, bool is_silent) {
   const Time began = context_.now();
   const Duration round_trips = 2 * context_.rpc.round_trip(suspect.address).value_or(kUntimedRoundTrip);
@@ -172,11 +185,11 @@ Task<Inquests::Finding> Inquests::examine(Config config, PeerInfo suspect, bool 
     alarm.set(began + time, [&news] { news.set(); });
     return news.future();
   };
-  std::vector<transport::Rpc::Call> calls;
-  calls.push_back(probe(suspect, {}, [&](bool /*reached*/, Duration /*round_trip*/) {
+  const auto hear_suspect = std::make_shared<std::function<void()>>([&] {
     opinions.hear_suspect(context_.now() - began);
     news.set();
-  }));
+  });
+  tasks_.spawn(await_echo(suspect, hear_suspect));
   co_await news_or(head_start);
   if (opinions.decided_at() == 0s || !context_.account.spend(ControlAccount::Need::epoch, 2 * referees.size())) {
     co_return Finding::nothing;
@@ -184,6 +197,8 @@ Task<Inquests::Finding> Inquests::examine(Config config, PeerInfo suspect, bool 
   wire::Probe question;
   *question.mutable_suspect() = to_wire(suspect);
   question.set_patience_ms(to_wire_ms(patience));
+  std::vector<transport::Rpc::Call> calls;
+  calls.reserve(referees.size());
   for (const PeerInfo& referee : referees) {
     calls.push_back(probe(referee, question, [&, run = referee.incarnation](bool reached, Duration round_trip) {
       opinions.hear_referee(run, reached, round_trip, context_.now() - began);
@@ -199,9 +214,11 @@ Task<Inquests::Finding> Inquests::examine(Config config, PeerInfo suspect, bool 
   }
   // One machine's queue is a bad line. Grades tell of a new one a second before heartbeats do.
   // Among hundreds of machines many always lag, so that excuses only a queue which a publish can get through.
+  const Duration unechoed =
+      context_.now() - context_.neighbours[suspect.incarnation].unechoed_since.value_or(context_.now());
   const bool do_many_lag =
       (grades.do_many_machines_lag(kGradeOfAQueue) || context_.rpc.do_several_machines_queue()) &&
-      context_.neighbours.lateness(suspect.incarnation, context_.now()) < kLongestPassableRoundTrip;
+      std::max(unechoed, context_.neighbours.lateness(suspect.incarnation, context_.now())) < kLongestPassableRoundTrip;
   bool may_be_overload = context_.has_teams() && (has_queue() || !opinions.missing().empty()) &&
                          (machines_further_than(queued) > 1 || do_many_lag);
   // The suspect's own grade may still be in its queue, and comes before another inquest ends.

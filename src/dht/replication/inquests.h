@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <vector>
 
 #include "dht/consensus/replicas.h"
@@ -34,6 +35,8 @@ class Inquests {
   Task<> open_after(Incarnation suspect, Duration wait);
   bool is_overloaded() const;
   Task<> hold(Config config, PeerInfo suspect, bool is_silent);
+  // Outlasts its inquest, since an echo that comes at all tells a queue from a stalled disk.
+  Task<> await_echo(PeerInfo suspect, std::weak_ptr<std::function<void()>> on_echo);
   Task<Finding> examine(Config config, PeerInfo suspect, bool is_silent);
   size_t machines_further_than(Duration round_trip) const;
   std::map<Incarnation, Duration> guess_paths(const std::vector<PeerInfo>& referees, const PeerInfo& suspect) const;

@@ -133,6 +133,33 @@ TEST_F(GradesTest, ShowAMachineWhoseDatagramsWaitWhereNoSocketSeesIt) {
   EXPECT_EQ(graded_at(0), every(8, 3));
 }
 
+TEST_F(GradesTest, TurnReadersFromAMachineASecondAfterItsQueueBegins) {
+  start(8);
+  // Its own searches would rightly read there.
+  const std::set<size_t> slow = stopped = every(8, 3);
+  simulated::World& world = network.world();
+  world.fabric().set_links(
+      [&world, slow, first = network.address(0).host, began = world.now()](Address from, Address to) {
+        const bool passes_it = slow.contains(from.host - first) != slow.contains(to.host - first);
+        return simulated::Link{.delay = 100us + (passes_it ? (world.now() - began) / 4 : 0us)};
+      });
+  const auto reads_served = [&] {
+    uint64_t reads = 0;
+    for (const size_t peer : slow) {
+      reads += network[peer].reads.counters().reads_served;
+    }
+    return reads;
+  };
+  run(1250ms);
+  EXPECT_EQ(graded_at(0), slow);
+  // For the reads that are in the queue.
+  run(750ms);
+  const uint64_t served = reads_served();
+  run(1s);
+  // Its share is 200.
+  EXPECT_LT(reads_served(), served + 10);
+}
+
 TEST_F(GradesTest, BlameNobodyForDistanceOrForQueuesThatAllHave) {
   network.world().fabric().set_links([](Address from, Address to) {
     return simulated::Link{.delay = from.host % 3 == to.host % 3 ? 1ms : 75ms, .jitter = 20ms};

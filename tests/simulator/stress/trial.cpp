@@ -44,6 +44,7 @@ Trial::Trial(const TrialOptions& options)
       cluster(world, {.peers = options.peers,
                       .machines = machines_of(options),
                       .regions = options.regions,
+                      .hubs_from_peers = options.has_hubs ? 0 : dht::Options().hubs_from_peers,
                       .store = {.min_free_bytes = 0},
                       .index = {.frozen = true}}),
       traffic(world, cluster),

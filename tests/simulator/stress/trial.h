@@ -19,6 +19,8 @@ struct TrialOptions {
   std::optional<Duration> length;
   // Between machines. Each datagram takes up to a quarter longer or shorter.
   Duration round_trip = 20ms;
+  // Whether writes pass through hubs, however few the peers.
+  bool has_hubs = false;
   uint64_t seed = 1;
   // Prints the peers' logs.
   bool verbose = false;
