@@ -10,10 +10,10 @@ After an overload, and soon after a founding, teams asked for offers and traded 
 | --- | --- | --- |
 | Founders' first heartbeats said that they had no range, and those samples lived for 90 s. Many peers took the mean for 2.2 ranges, where it was 8. | An empty peer counts only from 2 s after all ranges have routes. Not sampling until then was tried first, and did nothing alone. | Nearly all 128 had passed for newcomers somewhere, and now four do. |
 | Those four are real: the deal left out one team. While they were heard of, any team above the mean gave ranges to any other. | A move that only a newcomer has called for must go to one. | No moves from 1.23 or 1.29 times the mean. |
-| They fit no team, so each look was in vain. The rests between looks began anew whenever a sample came or went. | After the founding or such a look it takes four sampled newcomers, more peers, or 160 s. | With the next change, offers fell from 1.0 to 0.3 datagrams in a peer's second under load, and from 0.28 to 0.16 afterwards. |
+| They fit no team, so each look was in vain. The rests between looks began anew whenever a sample came or went. | After the founding or such a look it takes four sampled newcomers, more peers, or 160 s. | Offers fell from 1.0 to 0.3 datagrams in a peer's second under load, and from 0.28 to 0.16 afterwards. |
 
-The harmless excess of bytes now falls with the size below 500 peers, and not with its square: teams of 128 peers had moved ranges for under 200 KB.
-A team with nine ranges still reaches 1.43 times the mean in a calm run, and rightly gives one away. So `DeepQueues`, which allows no move, also rests on its overload saving few publishes.
+The offers were measured with a harmless excess of bytes four times as large at this size, which is not kept: it only postponed the moves.
+Teams really do reach 1.3 times the mean as images come, in a calm run too, so `DeepQueues` lets the balancing finish first.
 
 ## A grade excused a stalled disk for ever
 

@@ -7,15 +7,16 @@
 
 namespace mosaic::dht {
 
-// From 0 to 1. It grows with the peers that hear the news, so in a small network it is next to nothing.
+// The news grows with the peers that make it and with those that hear it, so in a small network it is next to nothing.
 constexpr double cost_of_news(size_t peers) {
   constexpr double kManyPeers = 500;
-  return std::min(1.0, static_cast<double>(peers) / kManyPeers);
+  const double scale = std::min(1.0, static_cast<double>(peers) / kManyPeers);
+  return scale * scale;
 }
 
 // A peer's reads are compared with the mean peer's, or with this rate if that is more. Twice its greatest value takes a
-// few hundredths of a core. Hot words make news at more peers too.
-constexpr double harmless_reads_per_second(size_t peers) { return 125 * cost_of_news(peers) * cost_of_news(peers); }
+// few hundredths of a core.
+constexpr double harmless_reads_per_second(size_t peers) { return 125 * cost_of_news(peers); }
 
 // A peer may store this much more than the mean one, however many times as much that is.
 constexpr double harmless_excess_bytes(size_t peers) { return (1 << 20) * cost_of_news(peers); }

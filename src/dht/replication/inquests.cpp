@@ -25,6 +25,8 @@ constexpr size_t kLeastMachinesSpared = 2;
 constexpr Duration kRoundTripAlwaysBorne = 800ms;
 // A grade follows a growing queue from afar.
 constexpr int kGradesInARoundTrip = 7;
+// Doing without one machine is little use while many have this much, however much more it has.
+constexpr Duration kGradeOfADeepQueue = 375ms;
 constexpr Duration kUntimedRoundTrip = 100ms;
 constexpr Duration kTurn = 200ms;
 constexpr Duration kPause = 500ms;
@@ -100,12 +102,13 @@ bool Inquests::is_overloaded() const {
 bool Inquests::is_swamped(const PeerInfo& suspect) const {
   const Grades& grades = context_.directory.grades();
   const Duration lag = grades.lag_of(suspect);
-  const auto as_slow = static_cast<int64_t>(std::max(grades.count_machines(lag / 2), kLeastMachinesSpared));
+  const Duration like_its = std::min(lag / 2, kGradeOfADeepQueue);
+  const auto as_slow = static_cast<int64_t>(std::max(grades.count_machines(like_its), kLeastMachinesSpared));
   const auto machines = static_cast<int64_t>(std::max<size_t>(context_.directory.peers().machine_count(), 1));
   const Duration borne =
       std::max(kLongestPassableRoundTrip * kMachinesForEachSpared * as_slow / machines, kRoundTripAlwaysBorne);
   return borne <= kLongestPassableRoundTrip && lag * kGradesInARoundTrip >= borne &&
-         grades.lag_of(context_.self) < lag / 2 &&
+         grades.lag_of(context_.self) < like_its &&
          context_.neighbours.lateness(suspect.incarnation, context_.now()) >= borne;
 }
 
