@@ -194,3 +194,23 @@ def test_one_result_is_a_copy_if_a_longer_answer_has_any(site):
         save_sharers(peers[0], query[200:212], 100, 10000 * seed + 1000)
         many, one = (complete(partial(peers[1].search, query, k=k, min_score=0.5, deadline_ms=30000)) for k in (200, 1))
         assert one["results"] or not many["results"]
+
+
+@open_bug("edits-hide-their-original")
+def test_edits_that_are_only_similar_to_another_edit_do_not_hide_the_original(site):
+    peer, *_ = site.found(3)
+    original = descriptors(1, 150)
+
+    def edit(seed, kept, noise):
+        part = np.random.default_rng(seed).permutation(original)[:kept]
+        return np.concatenate([blurred(part, noise, seed), descriptors(seed, 151 - kept)])
+
+    def count_found():
+        searches = [partial(peer.search, edit(seed, 75, 16), min_score=0.5) for seed in range(1000, 1020)]
+        return sum(bool(complete(search)["results"]) for search in searches)
+
+    peer.save(original)
+    alone = count_found()
+    require(alone >= 15, "the original is no copy even when alone")
+    each(peer.save, [edit(seed, 120, 5) for seed in range(100, 200)])
+    assert count_found() >= alone
