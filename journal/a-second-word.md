@@ -62,7 +62,7 @@ Nothing was measured above 480 peers, nor what a start with 120,000 routes pays.
 - **"An entry that three holders have and one lacks is that one's fault."** After an overload, writes that timed out got honest peers accused. Now the accused first compares its copy. In 57 random runs, 18 of them with recoveries and freezes, nobody was accused.
 - **"Only a serving holder should second a plan."** After a power cut everywhere the holders denied each other's stored retirement, and 9 of 20 seeds found a vocabulary without it.
 - **"A route that displaces nothing needs no check."** A restarted peer that fills its table from the liar becomes the second witness, and then all believe. So first routes are checked too, by 13 bytes each. Our first cure still believed them at once while the peer knew nobody to ask, and 15 of 15 were misled.
-- **"The clock can follow the second highest reading."** A peer whose clock really is the fastest then dates its copies ahead, and an old copy passed for young. Now one peer can hasten the others by a sixteenth.
+- **"The clock can follow the second highest reading."** A peer whose clock really is the fastest then dates its copies ahead, and an old copy passed for young. Now one peer can hasten the others by a sixteenth. That was [too little after it had run alone](breaking-home-lines-and-grades.md), so a decided configuration's reading counts too.
 - **"What a holder finds in its own store is first-hand."** It is its first holder's word. One flipped bit in a forwarded retirement left an honest holder with a false plan for good, and the others named it for that.
 - **"The shared time can refuse all large leaps."** One of three peers may have run alone for months, and its vote is needed. A leap only costs a moment, so the rule guards against overflow alone.
 - **A checksum that is made just before sealing** would pass a test of flipped bits and protect nothing. A hub's checksums are made by the writer, and cover the second for which it holds the entries.
