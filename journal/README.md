@@ -57,7 +57,7 @@ An entry's figures and names are those of its day. The current figures are in [P
 | --- | --- |
 | transport | [one datagram RPC](transport.md), [format 5](datagram-format-5.md), [cheap messages](cheap-messages.md), [what the kernel promises](what-the-kernel-promises.md) |
 | gossip | [lasting links](gossip.md) → [an idle peer's upkeep](upkeep.md), [a budget and a tree](gossip-budget.md), [routes without suspensions](routes-without-suspensions.md) |
-| overload | [the first door](overload.md) → [one retry account](retries-and-overload.md) → [a door that hears every datagram](door.md) → [pressure](pressure.md) → [the age of datagrams](door-by-age.md), [short buffers](short-buffers.md), [a constant control plane](constant-control.md), [publishes through faults](publishes-through-faults.md), [work caused by failure](overload-collapse.md), [remedies at full size](full-size-collapse-remedies.md) |
+| overload | [the first door](overload.md) → [one retry account](retries-and-overload.md) → [a door that hears every datagram](door.md) → [pressure](pressure.md) → [the age of datagrams](door-by-age.md), [short buffers](short-buffers.md), [a flood's first sign](first-sign-of-a-flood.md), [a constant control plane](constant-control.md), [publishes through faults](publishes-through-faults.md), [work caused by failure](overload-collapse.md), [remedies at full size](full-size-collapse-remedies.md) |
 | volunteers | [slow lines](home-peers.md) → [a limit that sets itself](upload-gauge.md), [reaching a sponsor](go-betweens.md), [joining from home](joining-from-home.md), [changing addresses](changing-addresses.md), [relays](relays.md), [members](members.md), [a second word](a-second-word.md), [peers that missed the first stewards](first-stewards.md), [naming another version](naming-another-version.md), [rolling upgrades](rolling-upgrades.md) → [one new level](one-new-level.md) |
 | the program | [HTTP and the start](http-and-peer.md), [founding without stragglers](founding-without-stragglers.md), [health](health.md), [the manual](manual.md) |
 

@@ -11,4 +11,5 @@ Both are then voted out range by range, 4.4 s after the fault.
 | It gets 2 s. | 5.4 | fails likewise |
 | No verdict on a queued suspect while a referee is silent | 6.4 | passes |
 
-Not traced: why another holder's verdict on the capped one, after 2.4 s, led to no suspension.
+Traced since: the inquest into the dead holder allowed six times the capped referee's round trip, and so found nothing. It now overlooks one queue unless the suspect has shown one too. Seeds 1 to 4 then gave 5.6, 4.7, 3.7 and 3.6 s.
+What is left is about 3 s until a capped holder is suspended, and the fence of the longer lease that its queue has made it ask for.

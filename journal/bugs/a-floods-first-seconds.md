@@ -20,6 +20,6 @@ Over a flood of 15 s, 120 peers keep 68 to 82% of their peak, or 33 to 44 reques
 **Traced on starved machines.** The ages show a queue 150 ms after the step, and it grows by 0.6 s a second. The door sheds half from 240 ms of queue, so 450 to 500 ms of the flood get in.
 Extrapolating a growing queue by three or eight periods let in as much on three seeds, since its growth is too noisy from one period to the next. A door that shuts at 60 ms would halve it, but would also refuse searches after the stalls of real hosts. That was not built.
 
-With grades and fewer lookups, seed 1 keeps 50% of the peak among starved machines and 67% on narrow lines. Service is back after 5.2 and 6.2 s, for a target of 5.
+**With [a wait at the first sign](../first-sign-of-a-flood.md)** 120 to 300 ms of a flood on lines get in, and service is back within 5 s of its end. The whole flood still keeps under 80% of the peak on about half of the seeds.
 
 **Test.** `Teams.TenTimesWhatTheLinesCarry` and `StarvedMachines.TenTimesWhatTheyBear` are expected failures. `Hubs.TenTimesThePublishesThatTheyCarry` is an expected failure. It fails for real below 40% of the peak.

@@ -10,3 +10,5 @@
 **Likely cause,** by reading. Strikes added up, but each inquest starts afresh, and ends if the suspect echoes one probe. A holder with a queue also asks for leases of 3 s, which its fence must outlast.
 
 **Not tried.** Two probes for each inquest, and voiding a fence once the dropped holder has acknowledged the epoch. The second needs a model.
+
+**Since then** an echo counts for nothing while its sender [alone loses datagrams](../short-buffers.md#the-same-gaps-name-a-lossy-holder). That is meant for the second case. The fixed seeds were not run again for it.

@@ -14,10 +14,17 @@ namespace {
 constexpr Duration kMemory = 1200ms;
 // A queue delivers all the time, so none stands that nobody has reported for this long.
 constexpr Duration kReportsOfAQueueApart = 300ms;
-// Such machines are heard seldom.
-constexpr Duration kSwampedRemembered = 4s;
+// One datagram that is less late may only have taken a longer path.
+constexpr Duration kLongestNewPath = 150ms;
+// A lower level may itself be the doing of longer paths.
+constexpr double kLevelOfNoDoubt = 0.5;
+// Among hundreds of machines a few always queue, so each of these takes a share of the places that have been heard.
+constexpr double kStrainOfAQueue = 2;
+constexpr size_t kPlacesForEachQueueing = 7;
 constexpr double kStrainOfASwampedMachine = 8;
-constexpr size_t kSeveralMachines = 3;
+constexpr size_t kPlacesForEachSwamped = 5;
+// Such machines are heard seldom.
+constexpr Duration kSeveralRemembered = 4s;
 // Peers that have fallen quiet count as content, or the last few that speak would be a majority.
 constexpr Duration kQuietPeersCount = 30s;
 // A search needs every range, so it is the busier peers that count: a fifth of them, and enough more that a sample
@@ -97,11 +104,11 @@ Address CongestionMeter::place_of(Address peer) const {
   return machine ? Address{.host = *machine} : peer;
 }
 
-CongestionMeter::Strains CongestionMeter::strains_by_place(Duration within) const {
+CongestionMeter::Strains CongestionMeter::strains_by_place() const {
   Figures<double> figures;
-  for (const Time since = clock_.now() - within; const Heard& heard : heard_) {
-    if (heard.report.strain > 0 && heard.at >= since) {
-      figures.emplace_back(heard.report.strain, heard.place);
+  for (const Time since = clock_.now() - kMemory; const Heard& heard : heard_) {
+    if (heard.at >= since) {
+      figures.emplace_back(heard.suspected_strain, heard.place);
     }
   }
   std::ranges::sort(figures, std::greater());
@@ -111,7 +118,6 @@ CongestionMeter::Strains CongestionMeter::strains_by_place(Duration within) cons
       strains.push_back(figure->first);
     }
   }
-  strains.resize(kPeersHeard);
   return strains;
 }
 
@@ -150,13 +156,14 @@ void CongestionMeter::add_search(Duration took) {
 void CongestionMeter::add_report(Address from, Report report, Way way) {
   // A queue on the sender's way out shows here long before it does there.
   const Duration on_way_out = way.age - std::max(way.reach, line_.reach()) - in_line_;
-  report.strain = std::max(report.strain, 1.0 * on_way_out / Pressure::kBearableQueue);
+  const double suspected = std::max(report.strain, 1.0 * on_way_out / Pressure::kBearableQueue);
+  report.strain = on_way_out > kLongestNewPath ? suspected : report.strain;
   const Time now = clock_.now();
   // The slowest replies come last, so a lot decides whether one displaces another peer's report.
   const auto lot = [](Address peer) { return hash64(bytes_of(peer.packed())); };
   if (Heard& heard = heard_[from.packed() % heard_.size()];
       !way.is_reply || now > heard.at + kMemory || lot(from) >= lot(heard.from)) {
-    heard = {from, place_of(from), now, report};
+    heard = {from, place_of(from), now, report, suspected};
   }
   if (report.lateness) {
     lateness_.add(from, *report.lateness, now);
@@ -172,16 +179,25 @@ void CongestionMeter::add_own_wait(Duration waited) {
       lateness_.reached_by_most(std::max<size_t>(lateness_.size(), 2), judged_at_ - kLatenessHeeded);
   own_place_ = place_of(self_);
   lost_ = losses_.read();
-  in_line_ = std::max(line_.standing(), queue_like_losses(of_searches));
+  like_losses_ = queue_like_losses(of_searches);
+  in_line_ = std::max(line_.standing(), like_losses_);
   elsewhere_ =
       std::max(reached_elsewhere(&Report::queue), std::min(elsewhere_, kMostRemembered) - (elapsed / kTimeForEachFade));
-  const Strains by_place = strains_by_place(kMemory);
-  if (by_place[kSeveralMachines - 1] > kStrainOfASwampedMachine) {
-    several_swamped_until_ = judged_at_ + kSwampedRemembered;
+  const Strains by_place = strains_by_place();
+  const auto reached_at = [&by_place](size_t places) { return places <= by_place.size() ? by_place[places - 1] : 0; };
+  if (reached_at(std::max<size_t>(by_place.size() / kPlacesForEachQueueing, 2)) > kStrainOfAQueue) {
+    several_queue_until_ = judged_at_ + kSeveralRemembered;
   }
-  const double at_very_worst = strains_by_place(kReportsOfAQueueApart).front();
-  const double at_worst = std::min(at_very_worst, by_place[1]);
-  if (at_worst > 2) {
+  if (reached_at(std::max<size_t>(by_place.size() / kPlacesForEachSwamped, 3)) > kStrainOfASwampedMachine) {
+    several_swamped_until_ = judged_at_ + kSeveralRemembered;
+  }
+  double at_very_worst = 0;
+  for (const Heard& heard : heard_) {
+    at_very_worst =
+        std::max(at_very_worst, judged_at_ <= heard.at + kReportsOfAQueueApart ? heard.suspected_strain : 0);
+  }
+  const double at_worst = std::min(at_very_worst, reached_at(2));
+  if (at_worst > kStrainOfAQueue) {
     line_.note_queues_elsewhere();
   }
   // A peer that is refusing makes too few calls for a queue on its way out to be seen standing.
@@ -198,9 +214,9 @@ void CongestionMeter::add_own_wait(Duration waited) {
 CongestionMeter::Report CongestionMeter::report() const {
   const Duration in_thread = thread_.standing();
   // Without pressure, a bearable delay on the line may as well be a longer path, and nobody should wait for that.
-  const Duration doubt = pressure_.level_to_tell() > 0 ? 0us : Pressure::kBearableQueue;
+  const Duration doubt = pressure_.level_to_tell() > kLevelOfNoDoubt ? 0us : Pressure::kBearableQueue;
   return {.queue = std::max(in_line_ - doubt, 0us) + in_thread,
-          .strain = pressure_.strain_of(in_line_, in_thread),
+          .strain = pressure_.strain_of(std::max(in_line_ - doubt, like_losses_), in_thread),
           .lateness = clock_.now() <= answered_at_ + kLatenessTold ? std::optional(own_lateness_) : std::nullopt};
 }
 

@@ -56,6 +56,7 @@ class CongestionMeter {
   Report report() const;
   Duration congestion() const;
   bool is_congested() const;
+  bool do_several_queue() const { return clock_.now() < several_queue_until_; }
   bool are_several_swamped() const { return clock_.now() < several_swamped_until_; }
   // See LossMeter.
   double share_lost() const { return lost_.lost; }
@@ -71,12 +72,14 @@ class CongestionMeter {
     Address place;
     Time at = Time::min();
     Report report;
+    // With a delay that may be only a longer path.
+    double suspected_strain = 0;
   };
 
   // All the peers on one machine have one place, and so one voice.
   Address place_of(Address peer) const;
-  // The highest strain at each other place that has been heard within that time, the highest first.
-  Strains strains_by_place(Duration within) const;
+  // The highest strain at each other place that has just been heard, the highest first.
+  Strains strains_by_place() const;
   // As long as the queue that would do the harm of the datagrams that are being lost.
   Duration queue_like_losses(double of_searches) const;
   bool suspects_queue() const;
@@ -102,8 +105,10 @@ class CongestionMeter {
   // As of the last period's start.
   Time judged_at_{};
   Duration in_line_{};
+  Duration like_losses_{};
   LossMeter::Shares lost_;
   Duration elsewhere_{};
+  Time several_queue_until_{};
   Time several_swamped_until_{};
 };
 

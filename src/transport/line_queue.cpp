@@ -61,7 +61,7 @@ void LineQueue::note_queues_elsewhere() { queues_until_ = clock_.now() + kQueues
 void LineQueue::time_path(Address to, Duration round_trip) {
   const Time now = clock_.now();
   // A path that is first timed in an overload would pass its queue off as distance.
-  const bool is_late = has_had_queues_elsewhere() && now > started_at_ + kQueuesRemembered;
+  const bool is_late = now < queues_until_ && now > started_at_ + kQueuesRemembered;
   const auto timed_at = [](const auto& entry) { return entry.second.timed_at; };
   Path& path = paths_.try_emplace(to, now, is_late ? std::min(round_trip, reach() * 2 / 3) : round_trip).first->second;
   const Duration unseen = std::min<Duration>(now - std::exchange(path.timed_at, now), 1s);

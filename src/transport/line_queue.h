@@ -27,7 +27,6 @@ class LineQueue {
   // Another peer's `own_reach`. All of this one's neighbours may happen to be near.
   void add_reach(Address from, Duration reach) { reaches_.add(from, reach, clock_.now()); }
   void note_queues_elsewhere();
-  bool has_had_queues_elsewhere() const { return clock_.now() < queues_until_; }
 
   Duration standing() const;
   // How much longer the last round trips took, even if few. It may be a queue, a stall or a longer path.

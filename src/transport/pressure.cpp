@@ -16,7 +16,7 @@ constexpr Duration kStrainsHold = 500ms;
 
 // A flood keeps the queues full for a time in proportion to its size. So if the number that divides the load grows
 // this much a second, it ends near the right one. A shorter queue than a flood's makes it grow less.
-constexpr double kDivisorGrows = 8;
+constexpr double kDivisorGrows = 10;
 constexpr double kExcessOfAFlood = 3;
 // Steps a second: more under a long queue, and fewer without. The ebb quickens with each second in which
 // nobody queues, but only after these while the traffic is near what filled the network.
@@ -41,9 +41,9 @@ constexpr Duration kTimeToAgree = 600ms;
 constexpr Duration kLevelHeeded = 1200ms;
 
 constexpr double kUsualShareOfWrites = 0.25;
-// Each doubling of the worst machine's strain beyond this costs publishes so many steps, up to the same.
-constexpr double kStrainThatWritesBear = 6;
-constexpr double kStepsForADeepQueue = 2;
+// Beyond this strain at the worst machine publishes bear more: so many steps at twice as much, and no more.
+constexpr double kStrainThatWritesBear = 4;
+constexpr double kStepsForADeepQueue = 3;
 constexpr double kRequestsRemembered = 64;
 
 // Work that can wait does so from the first of these strains on, and nothing is hedged from the second.

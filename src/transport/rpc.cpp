@@ -119,7 +119,7 @@ Duration Rpc::congestion() const { return parts_->meter.congestion(); }
 
 bool Rpc::is_congested() const { return parts_->meter.is_congested(); }
 
-bool Rpc::do_several_machines_queue() const { return parts_->meter.line().has_had_queues_elsewhere(); }
+bool Rpc::do_several_machines_queue() const { return parts_->meter.do_several_queue(); }
 
 bool Rpc::are_several_machines_swamped() const { return parts_->meter.are_several_swamped(); }
 
