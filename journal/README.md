@@ -14,6 +14,7 @@ An entry's figures and names are those of its day. The current figures are in [P
 | [Votes choose candidates; records decide](scores.md) | why a score needs no statistics of the collection |
 | [Sixty thousand peers, and a collapse](sixty-thousand-peers.md) | the first run at full size, and what it taught about overload |
 | [Where the time goes at full size](where-the-time-goes.md) | the machines' limit, each phase of a request, and what broke first among 60,160 peers |
+| [60,160 peers again](full-size-again.md) | the whole load without a collapse, and what still misses |
 | [Judging leases by other machines' clocks](reads-without-confirmations.md) | how searches stay right on frozen machines, without asking the voters |
 | [A sync that does not guess](sync-as-a-plan.md) | one rule in place of many fixes |
 | [The simulator, and what it missed](simulator.md) | why the promises are also [checked from outside](promise-check.md) |
@@ -43,7 +44,7 @@ An entry's figures and names are those of its day. The current figures are in [P
 | subject | entries |
 | --- | --- |
 | writes | [write to all](replication.md), [what a write waits for](wide-writes.md) → [hubs](hubs.md), [one layer retries](write-retries.md), [detours](detours.md), [judging tombstones](judging-tombstones.md), [not waiting for a late holder](fences.md) |
-| reads | [hedging](reads.md), [volleys](volleys.md), [the search tail](search-tail.md) → [on separate machines](slowest-searches.md), [proofs](reads-without-confirmations.md), [keepers](keepers.md), [juries](juries.md), [through a cut](through-a-cut.md), [grades](grades.md) → [spares and excuses](spares-and-excuses.md), [`partial` at once](partial-at-once.md) |
+| reads | [hedging](reads.md), [volleys](volleys.md), [the search tail](search-tail.md) → [on separate machines](slowest-searches.md), [proofs](reads-without-confirmations.md), [keepers](keepers.md), [juries](juries.md), [through a cut](through-a-cut.md), [grades](grades.md), [a queue that begins](a-queue-that-begins.md) → [spares and excuses](spares-and-excuses.md), [`partial` at once](partial-at-once.md) |
 | slow peers | [slow or dead](slow-or-dead.md) → [suspension](suspension.md) → [coming back](trials.md), [resigning a lease](resigning.md), [observe, judge, act](observe-judge-act.md) |
 | lost peers | [repair](repair.md), [distant fills](quick-fills.md), [leaving](leaving.md), [clean stops](clean-stops.md), [sleepers](sleepers.md), [dating copies without a calendar](network-clock.md) |
 | outages | [partitions](partitions.md), [what an outage puts off](outages.md), [who votes](votes-by-region.md), [five voters](five-voters.md), [votes in bundles](bundled-votes.md), [stalls and regions](stalls-and-regions.md) |

@@ -99,8 +99,26 @@ At three times the share, as a second spell, both of the first two builds passed
 **What stands in the way.** The check of epochs and the service pull against each other. The slow machines cannot bear their writes, and suspending their peers is what lets the rest go on: the last row has a third of the epochs, and serves less.
 Either the slow must shed their writes without an epoch, or the check should count the datagrams of votes, which fell twelvefold for a suspension. A first spell also serves less than a second. That is not traced, and the runs are too noisy to rank neighbouring rows.
 
-## The third borrowing
+## The third and fourth borrowings
 
-`bench/starved.py --budget` now [passes](a-queue-that-begins.md), with and without labels. The question is the one above: do 6,000 peers with default settings carry their share as a step, three times of three, beside the machines that their hosts starve?
+`bench/starved.py --budget` then [passed](a-queue-that-begins.md). The third borrowing asked the question above. The fourth asked whether the cures for what its flood showed work, before 256 machines were paid for.
+Both had default settings and no labels, and cost 23 and 40 core-hours. **The hosts were kinder than before:** at most one machine was starved, so these rows do not show that eight would be borne.
 
-They did, four times of four. A fourth borrowing asks whether the cures for what that flood showed work there, and whether the upload limit that sets itself throttles starved machines, before 256 machines are paid for.
+| build | load | searches complete | p50; p99, ms | publishes saved | their p50; p99, s | datagrams |
+| --- | --- | --- | --- | --- | --- | --- |
+| 736b6381 | the share, as a step, three times | 100% | 24; 119, 20; 86, 17; 52 | 100% | 1.1; 1.3 at most | 38 to 41 |
+| | three times the share | 80%, or 95% of those let in | 179; 2,008 | 59% | 5.8 | 133 |
+| | the share, from 5 s after that | 99.3% | 21; 271 | 99.95% | 1.1; 5.1 | 55 |
+| e89ab268 | the share, as a step | 100% | 13; 64 | 100% | 1.1; 1.2 | 39 |
+| | 65 s with churn and other hot words | 100% | 12; 83 | 100% | 1.1; 1.4 | 42 |
+| | one machine dies, one is capped, and two are cut off for 25 s | 99.91% | 13; 101 | 99.96% | 1.7; 6.8 | 58 |
+| | three times the share | 99.6% | | 100% | | 144 |
+
+The limit was 4.5 and 12 ms in the third borrowing, and 4.1 and 49 in the fourth. So the median took 3 to 5 times the limit, and the p99 4 to 10 times there and 1.3 to 1.7 here. [The summaries](experiments/twenty_four_machines) have each phase.
+
+In the first flood one machine's queue reached 3.4 s. A quarter of all shares then went to a reserve hub and directly, into that same queue, and writes were 62 of its peers' 95 datagrams a second.
+Hubs now wait for a queue that grades tell of. The second flood saved every publish, but its machines were quicker too, so that does not measure the change.
+
+**Copies were not restored within the minute.** Two minutes after the machine died, heartbeats were still at 5 a second, which means scattered teams.
+
+We then put 150 ms between three sites and founded anew. [That took 188 s](bugs/founding-across-regions-is-slow.md) in place of 15. We gave the machines back too early by mistake, so **there is no figure for searches across regions at this size.**
