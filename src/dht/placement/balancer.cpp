@@ -33,6 +33,7 @@ constexpr size_t kMaxExtraHolders = 28;
 constexpr double kCostOfEmptyCopy = 0.1;
 constexpr double kCostOfCopiedShare = 2;
 constexpr double kWorthOfTeam = 8;
+constexpr double kMuchLarger = 4;
 // Holders whose `tie` falls short by more than this, at full scale, are no team.
 constexpr double kLoosestTie = 0.25;
 // Data that changes by this share is being loaded or handed over, and will be elsewhere soon.
@@ -315,8 +316,12 @@ double Balancer::worth(const Replica& replica, const std::vector<PeerInfo>& team
        team | std::views::filter([&](const PeerInfo& peer) { return !includes(holders, peer.id); })) {
     const wire::Offer& offer = offers.at(taker.id);
     const Share after = loads_.share(offer.load()) + (range * (1 / offer.load().capacity()));
-    if (offer.settling() || static_cast<double>(offer.room_bytes()) <= 2 * loads_.of(replica).bytes ||
-        after.largest() > most_allowed) {
+    // It could not take the others' ranges too, and they would be no team.
+    const auto is_much_larger = [&](const PeerInfo& mate) {
+      return mate.id == taker.id || offers.at(mate.id).load().capacity() > kMuchLarger * offer.load().capacity();
+    };
+    if ((context_.has_teams() && !is_too_full && std::ranges::all_of(team, is_much_larger)) || offer.settling() ||
+        static_cast<double>(offer.room_bytes()) <= 2 * loads_.of(replica).bytes || after.largest() > most_allowed) {
       return 0;
     }
     gain -= offer.load().capacity() * (strain(after) - strain(loads_.share(offer.load())));
