@@ -394,6 +394,15 @@ bool ConfigDraft::is_widened_by(const PeerInfo& peer) const {
 
 void ConfigDraft::spread_out(std::span<const Candidate> candidates) {
   const Candidate* better = best_holder(candidates);
+  // The best may bring an area only at the price of a region, and would be the best again next time.
+  std::vector<Candidate> widening;
+  if (better != nullptr && network_.large_areas() > 1 && !is_widened_by(better->peer) &&
+      network_.spread_of(staying()).areas < network_.widest().areas) {
+    std::ranges::copy_if(candidates, std::back_inserter(widening), [this](const Candidate& one) {
+      return best_holder(std::span(&one, 1)) != nullptr && is_widened_by(one.peer);
+    });
+    better = best_holder(widening);
+  }
   if (better != nullptr &&
       (is_confined() || (is_in_one_region() && staying_holders() < wanted_holders()) ||
        (!better->slow && !any_filling() && staying_holders() == wanted_holders())) &&
