@@ -317,10 +317,13 @@ TEST_F(CrossingWrites, AreFinishedAgainIfAFrozenWordSentThemOn) {
     simulation.censor.forbid({.method = dht::method::kBackgroundWrite, .from = holder->host.address()});
   }
   write_across(5s);
-  cluster.crash(*coordinator);
   simulation.censor.forbid({.method = dht::method::kWrite});
   simulation.censor.forbid({.method = dht::method::kBackgroundWrite});
-  cluster.start(*coordinator);
+  // The holders too may have met the frozen word, as they finished a publish.
+  for (Peer* peer : cut_off) {
+    cluster.crash(*peer);
+    cluster.start(*peer);
+  }
   fork->heal();
   simulation.run_for(30s);
   simulation.censor.allow_all();
