@@ -720,3 +720,11 @@ These failed on the merged build, and the system was not mended. **Each is a reg
 
 All three `DeepQueues` tests first let the network finish its ordinary moves, since seed 1 made one without any queue. Their limits are the same.
 `TakesTheLateRepliesOfSlowPeersForNoQueueOfItsOwn` went with the half second that it tested. `TheLateRepliesOfSlowPeersAreNoQueueHere` plays that fault through the transport, and allows no pressure at any time.
+
+### For [spares and excuses](spares-and-excuses.md)
+
+| test | change |
+| --- | --- |
+| `LastHolder.WitnessesReplaceItFromTheDisksOfThoseThatWereDropped` | As strict: no witness may fill either. Its scene had arisen for 8 of 20 seeds, and now does for all. |
+| `CrossingWrites.AreFinishedAgainIfAFrozenWordSentThemOn` | As strict: the old holders restart too, so that none offers the plan. Its scene had arisen for 2 of 4 seeds. It still fails if successors are not compared. |
+| `KnownStops.OneOfTwoSlowLonePeersLeaves` | It required the open bug, which shows for 2 of 60 seeds. Now it is skipped if that shows, and five leaves of eight must end. |

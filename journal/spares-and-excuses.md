@@ -18,8 +18,8 @@ Teams really do reach 1.3 times the mean as images come, in a calm run too, so `
 ## A grade excused a stalled disk for ever
 
 While many machines lag, a graded suspect was excused until its heartbeats took 5 s. One whose disk has stalled answers them at once, so its team's writes waited for good.
-Now the judge's probe outlasts its inquest, and the excuse ends after 5 s without any echo, however late. A first try counted only the echoes that an inquest saw,
-and so suspended the holders behind a steady queue of 800 ms, for eight seeds of eight. With five machines that lag by 30 ms:
+Now the probe of a doubted verdict outlasts its inquest, and the excuse ends after 5 s without any echo, however late. A first try counted only the echoes that an inquest saw,
+and so suspended the holders behind a steady queue of 800 ms, for eight seeds of eight. A second kept every probe open, and among eight peers two slow ones were then not both suspended in time, for 6 seeds of 36. With five machines that lag by 30 ms:
 
 | suspended after | before | after |
 | --- | --- | --- |
@@ -33,3 +33,8 @@ The first row is the price of doubting a first verdict, and a large network alwa
 
 The one clean-up that a held-back peer runs paid for its first tries from the retry account, which gains half a message a second. Among four peers, the eleventh took 5 s where the others took a half.
 Whether a takedown of 40 ended in 20 s thus hung on how its keys fell. Urgent background work has its own pace, so now only its retries pay.
+
+## Two more that other draws showed
+
+- An empty spare seems to fit any team, so one with a tenth of the capacity was given a single copy, and could take no more. Now it gets none unless the giver is too full.
+- A range that lacked an area tried only its best candidate, and stayed without a copy on one continent if that did not widen it, as happened for three of ten seeds with 128 peers. Now it tries all.

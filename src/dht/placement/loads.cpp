@@ -162,7 +162,7 @@ void Loads::tick() {
   average_samples();
   const auto peers = static_cast<double>(context_.directory.peer_count());
   founded_by_ = context_.directory.covers_ring() ? std::min(founded_by_, now + kTimeToTellFounders) : Time::max();
-  if (!is_founded()) {
+  if (context_.has_teams() && !is_founded()) {
     return;
   }
   // Those that return from an outage are no newcomers.

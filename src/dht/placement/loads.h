@@ -59,8 +59,10 @@ class Loads {
   bool is_below(const wire::Load& load, double limit) const;
   // Of the sampled ones.
   size_t count_peers_below(double limit) const;
-  // Whether a peer that has no range was dealt none.
-  bool is_founded() const { return context_.now() >= founded_by_; }
+  // Whether a peer that has no range was dealt none. In a small network, the next heartbeats soon put a sample right.
+  bool is_founded() const {
+    return context_.has_teams() ? context_.now() >= founded_by_ : context_.directory.has_routes();
+  }
 
   // Offers from the peers near the range, and from all that hold any range with this one.
   Task<std::vector<wire::Offer>> ask_near(const Config& config);

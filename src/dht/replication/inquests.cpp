@@ -147,16 +147,21 @@ transport::Rpc::Call Inquests::probe(const PeerInfo& peer, wire::Probe question,
                             {.timeout = kLongestReply, .resend = false}, std::move(on_reply));
 }
 
-Task<> Inquests::await_echo(PeerInfo suspect, std::weak_ptr<std::function<void()>> on_echo) {
+transport::Rpc::Call Inquests::probe_suspect(const PeerInfo& suspect, std::weak_ptr<std::function<void()>> on_echo) {
   const Time now = context_.now();
   Neighbour& known = context_.neighbours.edit(suspect.incarnation, now);
   known.unechoed_since = known.doubted_at > now - kVerdictLife ? known.unechoed_since.value_or(now) : now;
-  const transport::Rpc::Call call = probe(suspect, {}, [&](bool /*reached*/, Duration /*round_trip*/) {
-    context_.neighbours.edit(suspect.incarnation, context_.now()).unechoed_since.reset();
-    if (const auto handler = on_echo.lock()) {
-      (*handler)();
-    }
-  });
+  return probe(
+      suspect, {},
+      [this, run = suspect.incarnation, on_echo = std::move(on_echo)](bool /*reached*/, Duration /*round_trip*/) {
+        context_.neighbours.edit(run, context_.now()).unechoed_since.reset();
+        if (const auto handler = on_echo.lock()) {
+          (*handler)();
+        }
+      });
+}
+
+Task<> Inquests::await_late_echo([[maybe_unused]] transport::Rpc::Call call) {
   co_await Sleep(context_.clock(), kLongestPassableRoundTrip);
 }
 
@@ -192,7 +197,7 @@ Task<Inquests::Finding> Inquests::examine(Config config, PeerInfo suspect, bool 
     opinions.hear_suspect(context_.now() - began);
     news.set();
   });
-  tasks_.spawn(await_echo(suspect, hear_suspect));
+  transport::Rpc::Call to_suspect = probe_suspect(suspect, hear_suspect);
   co_await news_or(head_start);
   if (opinions.decided_at() == 0s || !context_.account.spend(ControlAccount::Need::epoch, 2 * referees.size())) {
     co_return Finding::nothing;
@@ -228,6 +233,10 @@ Task<Inquests::Finding> Inquests::examine(Config config, PeerInfo suspect, bool 
   if (do_many_lag && opinions.finding() == Finding::late) {
     Time& doubted_at = context_.neighbours.edit(suspect.incarnation, context_.now()).doubted_at;
     may_be_overload |= std::exchange(doubted_at, context_.now()) < context_.now() - kVerdictLife;
+    // In a small network no queue is an excuse.
+    if (context_.has_teams()) {
+      tasks_.spawn(await_late_echo(std::move(to_suspect)));
+    }
   }
   co_return may_be_overload&& opinions.finding() == Finding::late ? Finding::nothing : opinions.finding();
 }

@@ -35,8 +35,9 @@ class Inquests {
   Task<> open_after(Incarnation suspect, Duration wait);
   bool is_overloaded() const;
   Task<> hold(Config config, PeerInfo suspect, bool is_silent);
-  // Outlasts its inquest, since an echo that comes at all tells a queue from a stalled disk.
-  Task<> await_echo(PeerInfo suspect, std::weak_ptr<std::function<void()>> on_echo);
+  transport::Rpc::Call probe_suspect(const PeerInfo& suspect, std::weak_ptr<std::function<void()>> on_echo);
+  // After a doubted verdict, since an echo that comes at all tells a queue from a stalled disk.
+  Task<> await_late_echo(transport::Rpc::Call call);
   Task<Finding> examine(Config config, PeerInfo suspect, bool is_silent);
   size_t machines_further_than(Duration round_trip) const;
   std::map<Incarnation, Duration> guess_paths(const std::vector<PeerInfo>& referees, const PeerInfo& suspect) const;
