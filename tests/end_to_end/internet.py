@@ -176,7 +176,8 @@ class Machine:
 
     def loop_back(self, hosts):
         """Lets the machines behind a router reach each other's port 7100 at its public address, by the public port."""
-        rules = ["add rule ip router outward oifname lan ip saddr 192.168.1.0/24 masquerade"]
+        # Only what is led back in. The searches for the router cross its bridge too, and would get no answer.
+        rules = ["add rule ip router outward oifname lan ip saddr 192.168.1.0/24 ct status dnat masquerade"]
         for ports, host in hosts.items():
             rules += [
                 f"add rule ip router inward iifname lan ip daddr {self.address} udp dport {ports} dnat to {host}:7100"
