@@ -63,7 +63,10 @@ bool ConfigClaims::is_credible(Contact from, const Config& config) const {
       (std::ranges::any_of(known, is_as_new) && (!config.sibling() || replicas_.at(config) != nullptr))) {
     return true;
   }
-  if (config.rebuild != 0 && context_.now() < context_.mustered_until && !testify(config.range).serves()) {
+  // Where all must agree, a lease outlasts the quorum, so it does not disprove the need for a recovery.
+  const auto is_unanimous = [](const Replica* replica) { return replica->config().unanimous; };
+  if (config.rebuild != 0 && context_.now() < context_.mustered_until &&
+      (!testify(config.range).serves() || std::ranges::all_of(known, is_unanimous))) {
     return true;
   }
   const std::optional<Route> route = context_.directory.route(config.range.first);
