@@ -261,8 +261,12 @@ void Cluster::note_ranges() {
 }
 
 std::optional<std::string> Cluster::why_unsettled() {
+  return why_unsettled_beyond([](Peer&) { return Stuck(); });
+}
+
+std::optional<std::string> Cluster::why_unsettled_beyond(const std::function<Stuck(Peer&)>& stuck_at) {
   for (Peer* peer : members()) {
-    if (const std::optional<std::string> reason = why_peer_unsettled(*peer)) {
+    if (const std::optional<std::string> reason = why_peer_unsettled(*peer, stuck_at(*peer))) {
       return fmt::format("{} {}", peer->name(), *reason);
     }
   }
@@ -293,7 +297,7 @@ std::optional<std::string> Cluster::why_unspread(dht::Spread wanted) {
   return std::nullopt;
 }
 
-std::optional<std::string> Cluster::why_peer_unsettled(Peer& peer) {
+std::optional<std::string> Cluster::why_peer_unsettled(Peer& peer, Stuck stuck) {
   if (!peer.up()) {
     return "is down";
   }
@@ -309,13 +313,13 @@ std::optional<std::string> Cluster::why_peer_unsettled(Peer& peer) {
   if (std::ranges::count(status.ranges, "suspended", &dht::RangeStatus::role) > 0) {
     return "is suspended";
   }
-  if (index.in_progress > 0) {
+  if (index.in_progress > stuck.handovers) {
     return "has handovers in progress";
   }
   if (index.digest != running().front()->node->index().status().digest) {
     return "has another vocabulary";
   }
-  if (peer.node->records_to_tidy() > 0) {
+  if (peer.node->records_to_tidy() > stuck.records) {
     return "has records to tidy";
   }
   if (peer.node->is_mending()) {

@@ -103,6 +103,12 @@ class Cluster {
   std::vector<Peer*> holders_of(dht::Key key);
   // Nothing once all members agree on routes and vocabulary, every range is whole and no work is pending.
   std::optional<std::string> why_unsettled();
+  // Likewise, but each peer may have that much work pending.
+  struct Stuck {
+    size_t handovers = 0;
+    size_t records = 0;
+  };
+  std::optional<std::string> why_unsettled_beyond(const std::function<Stuck(Peer&)>& stuck_at);
 
   // Nothing once every range is served on this many machines and in this many regions, as far as the members have them.
   std::optional<std::string> why_unspread(dht::Spread wanted);
@@ -117,7 +123,7 @@ class Cluster {
   void start(Peer& peer, size_t founding_peers, std::vector<Address> invite);
   void stop(Peer& peer, bool power_lost);
   Task<> leave(Peer* peer);
-  std::optional<std::string> why_peer_unsettled(Peer& peer);
+  std::optional<std::string> why_peer_unsettled(Peer& peer, Stuck stuck);
   size_t wanted_voters();
   std::optional<std::string> why_ranges_unsettled();
 

@@ -1,5 +1,8 @@
 #include "dht/upgrade/gate.h"
+#include "index/postings/ending.h"
 #include "runtime/bytes.h"
+#include "search/records/stored_record.h"
+#include "tests/open_bug.h"
 #include "tests/simulator/lies/one_liar.h"
 
 namespace mosaic::simulator {
@@ -98,6 +101,29 @@ class FlippedBits : public OneLiar {
     return lacking;
   }
 
+  // In the liar's own ranges: journal/bugs/a-misfiled-ending-never-ends.md, and records that a sweep queues again.
+  Cluster::Stuck leftovers_at(Peer& peer) const {
+    Cluster::Stuck stuck;
+    if (!peer.up()) {
+      return stuck;
+    }
+    storage::DiskStore& store = peer.node->store();
+    for (const index::Word word : index::ending_words(store)) {
+      const std::optional<index::Ending> ending = index::stored_ending(store, word);
+      stuck.handovers += is_liars(word) && (!ending || ending->plan.word() != word) ? 1 : 0;
+    }
+    std::set<search::ImageId> ids;
+    const dht::Range ring;
+    store.scan_names(search::layout::kListingKind, ring.first, ring.last(), [&](const dht::Entry& entry) {
+      if (const auto name = search::layout::parse_name(entry); name && is_liars(entry.key)) {
+        ids.insert(name->id);
+      }
+      return true;
+    });
+    stuck.records = std::ranges::count_if(ids, [&](search::ImageId id) { return !search::is_settled(store, id); });
+    return stuck;
+  }
+
   const index::Vocabulary& vocabulary() { return cluster.peer(0).node->index().vocabulary(); }
 
   size_t retired_before = vocabulary().retirements().size();
@@ -119,7 +145,22 @@ TEST_P(FlippedBits, HarmOnlyTheirSendersRangesAndGetItNamed) {
   for (Peer* peer : honest()) {
     EXPECT_EQ(peer->node->dht().gate().why_ended(), std::nullopt);
   }
-  EXPECT_EQ(cluster.why_unsettled(), std::nullopt);
+  EXPECT_EQ(cluster.why_unsettled_beyond([this](Peer& peer) { return leftovers_at(peer); }), std::nullopt);
+}
+
+class FlippedKey : public OneLiar {};
+
+INSTANTIATE_TEST_SUITE_P(Peers, FlippedKey, ::testing::Values(16));
+
+TEST_P(FlippedKey, OfAnEndingLeavesNoHandoverInProgress) {
+  const index::Plan plan = cluster.peer(0).node->index().vocabulary().retirements().front();
+  const index::Word flipped{static_cast<uint64_t>(plan.word()) ^ 1};
+  dht::Dht& first_holder = cluster.holders_of(flipped).at(0)->node->dht();
+  dht::Batch batch;
+  batch.add({flipped, storage::kEndingName, first_holder.next_version(flipped), index::Ending{plan}.bytes()});
+  ASSERT_TRUE(simulation.world.run(first_holder.write_as_first_holder(batch)));
+  simulation.world.run_for(3min);
+  expect_open_bug("a-misfiled-ending-never-ends", !cluster.why_unsettled());
 }
 
 class FlippedBitsAtAHub : public FlippedBits {
