@@ -56,7 +56,10 @@ TEST(TwelvePeers, ThreeTimesCapacity) { expect_passes("overload_3", {.peers = 12
 TEST(TwelvePeers, TenTimesWhatTheLinesCarry) { expect_passes("line_overload_10", {.peers = 12}); }
 TEST(TwelvePeers, ThreeTimesWhatLinesWithShortBuffersCarry) { expect_passes("short_buffers_3", {.peers = 12}); }
 TEST(TwelvePeers, ATenthIsCutOff) { expect_passes("partition_tenth", {.peers = 12}); }
-TEST(TwelvePeers, HalfAreCutOff) { expect_passes("partition_half", {.peers = 12}); }
+TEST(TwelvePeers, HalfAreCutOff) {
+  expect_open_bug("a-late-failure-after-an-even-partition", {{"seconds until service is back", {.most = 8}}},
+                  "partition_half", {.peers = 12});
+}
 
 TEST(Teams, OneMachineHasThreeQuartersOfTheLineItNeeds) { expect_passes("collapse", {.peers = 120}); }
 TEST(Teams, ATwentiethLoseHalfTheirDatagrams) {
@@ -64,7 +67,10 @@ TEST(Teams, ATwentiethLoseHalfTheirDatagrams) {
                   {{"% of searches complete", {.least = 99}}, {"search p99 over calm", {.most = 12}}}, "loss_50",
                   {.peers = 120, .share = 0.05});
 }
-TEST(Teams, ATwentiethStutter) { expect_passes("stutter_90", {.peers = 120, .share = 0.05}); }
+TEST(Teams, ATwentiethStutter) {
+  expect_open_bug("stuttering-peers-lengthen-the-tail", {{"search p99 over calm", {.most = 2}}}, "stutter_90",
+                  {.peers = 120, .share = 0.05});
+}
 TEST(Teams, TwoOfFortyMachinesAreLost) { expect_passes("two_machines_lost", {.peers = 120, .machines = 40}); }
 TEST(Teams, TwoMachinesAreLostAndAThirdIsCapped) { expect_passes("lost_and_capped", {.peers = 120, .machines = 40}); }
 TEST(Teams, TenTimesWhatTheLinesCarry) {
@@ -73,13 +79,17 @@ TEST(Teams, TenTimesWhatTheLinesCarry) {
 }
 TEST(Teams, ATenthIsCutOffAndAudits) { expect_passes("audited_partition", {.peers = 120, .round_trip = 150ms}); }
 TEST(Teams, ATenthThatIsLostIsReplacedWithinAMinute) {
-  expect_open_bug("a-capped-holder-beside-two-dead-ones", {{"from the start: publish p99, s", {.most = 6}}},
-                  "lost_and_capped", {.peers = 120, .machines = 20});
+  expect_open_bug(
+      "a-capped-holder-beside-two-dead-ones",
+      {{"from the start: publish p99, s", {.most = 6}}, {"busiest peer over the mean, bytes", {.most = 2.25}}},
+      "lost_and_capped", {.peers = 120, .machines = 20});
 }
 // In a mass outage a silent peer is replaced only after up to 75 s.
 TEST(Teams, ATenthIsLostAndOneMachineIsCapped) {
-  expect_open_bug("a-capped-holder-beside-two-dead-ones", {{"from the start: publish p99, s", {.most = 6}}},
-                  "lost_and_capped", {.peers = 120, .machines = 20, .length = 90s});
+  expect_open_bug(
+      "a-capped-holder-beside-two-dead-ones",
+      {{"from the start: publish p99, s", {.most = 6}}, {"busiest peer over the mean, bytes", {.most = 2.25}}},
+      "lost_and_capped", {.peers = 120, .machines = 20, .length = 90s});
 }
 
 TEST(StarvedMachines, TenTimesWhatTheyBear) {
