@@ -731,14 +731,15 @@ All three `DeepQueues` tests first let the network finish its ordinary moves, si
 
 ### Made expected failures after the full-size trial
 
-The system was not mended, and nobody else has read these edits. Workloads and seeds are unchanged.
+The system was not mended. Workloads and seeds are unchanged. A second reader found the first four narrow, and the last looser.
+That reader also accepted the new set-ups of `CrossingWrites` and `DeepQueues`, though the latter no longer cover an overload during balancing.
 
 | test | excused | is it new? |
 | --- | --- | --- |
 | `Teams.ATwentiethStutter` | a p99 of up to twice the calm one, for 1.5 | [Yes](bugs/stuttering-peers-lengthen-the-tail.md) |
-| both `Teams.ATenth…Lost…` | up to 2.25 times the mean's bytes, for 2 | [No](bugs/a-capped-holder-beside-two-dead-ones.md), but it shows in five seeds of six, where it showed in three |
+| both `Teams.ATenth…Lost…` | up to 2.25 times the mean's bytes, for 2 | [No](bugs/uneven-data-after-losing-a-tenth.md), but it shows in five seeds of six, where it showed in three |
 | `TwelvePeers.HalfAreCutOff` | service back within 8 s, for 5 | [No](bugs/a-late-failure-after-an-even-partition.md) |
-| `wide_seed_3` | this one stall, at this second | [No](bugs/full-disks-forget-a-mark.md) |
-| `FlippedBits` | misfiled endings and unsettled records, in the bad holder's own ranges | The test is new |
+| `wide_seed_3` | a peer that is not ready at that second | [No](bugs/full-disks-forget-a-mark.md) |
+| `FlippedBits` | as many unfinished handovers and records as the bad holder's own ranges have misfiled or unsettled. It counts them, and passes without a skip | The test came with the second word, and failed on two builds of three |
 
 `loop_back` of the tests' router also masqueraded the multicast searches for that router, so one test of UPnP failed now and then. It now takes only what it leads back in. No assertion changed.

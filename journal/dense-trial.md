@@ -51,7 +51,7 @@ No whole network has held the 6,700 images a peer that the full size calls for. 
 | answered | 13 / 41 | 9.5 / 24 | 11 / 28 | 12 / 67 | 51 / 720 |
 | complete | 100% | 100% | 100% | 100% | 99.4% |
 
-In the load the median machine computed for 19 to 30% of its time, sent for 25 to 27%, waited for its disk for 5% and was idle for 31 to 42%. We did not measure the bare floor here.
+In the load the median machine computed for 19 to 30% of its time, was in the kernel for 12 to 13% and in tunnels and generators for 13 to 14%, waited for its disk for 4 to 5% and was idle for 31 to 42%. We did not measure the bare floor here.
 
 ## What it showed
 

@@ -7,13 +7,14 @@ Does the whole network carry 5,000 searches and 2,000 publishes a second, where 
 
 ## The answer
 
-**It no longer collapses, and it misses the targets.** Over three minutes of the whole load, 97.6% of the searches were complete and 92% of the publishes saved. 0.6.0 had none of either. No answer was wrong.
-At half the load both were over 99.4%.
+**It no longer collapses, and it misses the targets.** Over 130 s of the whole load, 97.6% of the searches were complete and 92% of the publishes saved. 0.6.0 had none of either. No answer was wrong.
+At half the load both were over 99.4%. These are of the second of two builds.
 
 ## Method
 
-256 virtual machines of eight cores ran 235 peers each, with default settings, no labels, an MTU of 1,500, a seed of 26,035 words and 60,160 preloaded images. The hosts took over a third of the time of 21 to 30 machines, and all of those are counted.
-Each figure is one spell. The borrowing cost 806 core-hours, of which the start took 120. [The summaries](experiments/full_size_again) are whole.
+256 virtual machines of eight cores ran 235 peers each, with default settings, no labels, an MTU of 1,500, a seed of 26,035 words and 60,160 preloaded images. Under load the hosts took over a third of the time of 20 to 30 machines, and those are counted.
+The long spell, its faults and the flood count the requests of 228 machines, without the 28 that were to get a fault. Those sent their load all the same.
+Each figure is one spell. The borrowing cost 806 core-hours, of which the start took 120. [The summaries](experiments/full_size_again) are as the trial wrote them. The counts of late hearings, redirects, slow peers and short ranges are from the peers' metrics.
 
 Two builds ran, each in a network of its own. The **first** is e89ab268. The **second** adds a5b7b611, which suspends a queued machine from a round trip of 0.8 s in place of 5, and passes over hubs that lag by 10 ms in place of 50.
 We did not separate those two. Later commits have not run at this size. Among them are [a second word](a-second-word.md), a quicker door, and a wider count of the machines that are as slow, which suspends somewhat later.
@@ -55,7 +56,7 @@ The next 50 s of that long spell had 97 to 99% of the searches and 92 to 98% of 
 | 250 to 260 | 20 s later | 97.8% | 99.2% |
 
 The target was 98% in every 10 s. [6,000 peers](twenty-four-machines.md) meet it, so it is the lack of room here that fails.
-Afterwards every sampled image was found and 14,127 removed ones were gone. 854 images had their copies, but **145 checks were given up**. Those that we read were audits that stayed `busy`, so those images' copies are not shown. 2,003 ranges still lacked a fourth copy four minutes after the death.
+Afterwards 1,966 searches found their image, none was wrong, and 14,127 removed ones were gone. 854 images had their copies, but **145 checks were given up**. Those that we read were audits that stayed `busy`, so those images' copies are not shown. 2,003 ranges still lacked a fourth copy four minutes after the death.
 
 ## Where the time goes
 
@@ -93,7 +94,7 @@ The second build, at the whole load as a step.
    Not tried: no return while the machine is graded, and one fact for a whole machine.
 2. **Late hearings make work.** They rose from 4% of the searches in the step to 49% in the long spell, and from 35 datagrams a search to 98, or 180 in the faults. A late one turns to another panel at once, and success refunds it.
    [A gentler turn](experiments/gentler_hearings.diff) fails a test of resilience as it stands, and no rig on one computer has shown the storm yet.
-3. **New hot words.** For 30 s the busiest peer served 1,129 lookups a second, and searches fell to 91%.
+3. **New hot words.** Searches fell to 91%, and took 40 s to recover. The busiest peer served 1,129 lookups a second over that spell.
 4. **Repairs are slow under load,** and their routes queue behind the gossip's budget. Afterwards a search met six redirects.
 5. **The sum.** Without any of these, a peer sends about 45 datagrams a second: 26 for reads, 3 for hearings, 12 for writes and 4 for control. The starved machines bear about 35.
 

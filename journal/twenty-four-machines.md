@@ -103,6 +103,7 @@ Either the slow must shed their writes without an epoch, or the check should cou
 
 `bench/starved.py --budget` then [passed](a-queue-that-begins.md). The third borrowing asked the question above. The fourth asked whether the cures for what its flood showed work, before 256 machines were paid for.
 Both had default settings and no labels, and cost 23 and 40 core-hours. **The hosts were kinder than before:** at most one machine was starved, so these rows do not show that eight would be borne.
+The last three rows count the requests of 20 machines, without the four that were to get a fault.
 
 | build | load | searches complete | p50; p99, ms | publishes saved | their p50; p99, s | datagrams |
 | --- | --- | --- | --- | --- | --- | --- |

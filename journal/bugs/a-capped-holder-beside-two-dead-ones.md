@@ -13,5 +13,3 @@ Both are then voted out range by range, 4.4 s after the fault.
 
 Traced since: the inquest into the dead holder allowed six times the capped referee's round trip, and so found nothing. It now overlooks one queue unless the suspect has shown one too. Seeds 1 to 4 then gave 5.6, 4.7, 3.7 and 3.6 s.
 What is left is about 3 s until a capped holder is suspended, and the fence of the longer lease that its queue has made it ask for.
-
-In the same row the fullest peer can end with over twice the mean's bytes. Seeds 1 to 6 gave 1.82, 1.79, 2.05, 2.13, 2.25 and 1.95 times at 1015d1dd, and 2.13, 1.76, 2.16, 2.15, 2.21 and 2.05 at d01b0677. That is not traced.

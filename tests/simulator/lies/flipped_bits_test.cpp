@@ -160,6 +160,7 @@ TEST_P(FlippedKey, OfAnEndingLeavesNoHandoverInProgress) {
   batch.add({flipped, storage::kEndingName, first_holder.next_version(flipped), index::Ending{plan}.bytes()});
   ASSERT_TRUE(simulation.world.run(first_holder.write_as_first_holder(batch)));
   simulation.world.run_for(3min);
+  EXPECT_EQ(cluster.why_unsettled_beyond([](Peer& /*peer*/) { return Cluster::Stuck{.handovers = 1}; }), std::nullopt);
   expect_open_bug("a-misfiled-ending-never-ends", !cluster.why_unsettled());
 }
 

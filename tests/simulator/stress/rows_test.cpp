@@ -78,6 +78,7 @@ TEST(Teams, TenTimesWhatTheLinesCarry) {
                   {.peers = 120});
 }
 TEST(Teams, ATenthIsCutOffAndAudits) { expect_passes("audited_partition", {.peers = 120, .round_trip = 150ms}); }
+// In these two, the bytes are those of journal/bugs/uneven-data-after-losing-a-tenth.md.
 TEST(Teams, ATenthThatIsLostIsReplacedWithinAMinute) {
   expect_open_bug(
       "a-capped-holder-beside-two-dead-ones",
