@@ -74,3 +74,8 @@ Two simulated tests changed their outcome, though neither loads in bulk, and we 
 - The thread of the client's peer takes 1.2 ms, which alone caps the rate at about 800. It packs every code twice, for the record and for the posting.
 - The store writes 620 kB for the 220 that it keeps, and the profile has no peak: its highest function takes 5%.
 - Tidying after the load takes the search p99 from 9 to 34 ms, and from 12 to 58 in another run, against an aim of twice. Six peers' merges then fill the four cores. Their low priority cannot help, since Linux shares cores among sessions first, and each peer has its own. Pausing merges while searches run was not tried.
+
+## What the floating limit broke
+
+The limit on writes in flight now falls when writes slow down. What a flood had got in under the higher limit then took the quarter that is kept for modest clients, so 1 to 3 of their 10 publishes were refused in 6 of 10 runs of `test_the_other_users_get_99_percent`.
+That quarter now lies above the limit under which the running writes got in. No publish was refused in 10 further runs.

@@ -148,9 +148,12 @@ bool Admission::is_quiet_enough_beside(size_t writes) {
   return writes == 0 || rpc_.congestion() <= std::max(kQueueForOneWrite / sharing, kQueueForManyWrites);
 }
 
-bool Admission::has_memory_for_write(double client_share) const {
-  return is_within(std::clamp(window_.ended_in_a_second(), kMaxWrites, kMaxQuickWrites), writes_in_flight(),
-                   client_share);
+bool Admission::has_memory_for_write(double client_share) {
+  const size_t limit = std::clamp(window_.ended_in_a_second(), kMaxWrites, kMaxQuickWrites);
+  // When the limit falls, what a flood has got in under the old one must not take the modest clients' room.
+  writes_granted_ = std::max(limit, std::min(writes_granted_, writes_in_flight()));
+  return part_of(writes_in_flight(), client_share) < limit &&
+         is_within(writes_granted_, writes_in_flight(), client_share);
 }
 
 Time Admission::last_moment_to_write(Time deadline) const {

@@ -72,7 +72,7 @@ class Admission {
   // Whether this peer has made or served any of late.
   bool has_searches();
   bool is_quiet_enough_beside(size_t writes);
-  bool has_memory_for_write(double client_share) const;
+  bool has_memory_for_write(double client_share);
   Time last_moment_to_write(Time deadline) const;
   // Zero once the level has taken over.
   Duration queue_of_a_new_flood() const;
@@ -90,6 +90,7 @@ class Admission {
   size_t writes_ = 0;
   size_t waiting_searches_ = 0;
   size_t waiting_writes_ = 0;
+  size_t writes_granted_ = 0;
   size_t removals_ = 0;
   size_t waiting_removals_ = 0;
   WriteWindow window_;

@@ -81,6 +81,21 @@ TEST_F(AdmissionTest, MoreWritesGetInOnlyWhileTheyEndQuickly) {
   EXPECT_LT(last_of_ten_rounds(4s), Admission::kMaxWrites * 5 / 4);
 }
 
+TEST_F(AdmissionTest, AModestClientHasRoomBesideAFloodThatGotInUnderAHigherLimit) {
+  std::vector<Ticket> running;
+  for (int round = 0; round < 10; ++round) {
+    running.clear();
+    while (Ticket ticket = world.run(admission.admit_write(host.clock().now()))) {
+      running.push_back(std::move(ticket));
+    }
+    world.run_for(300ms);
+  }
+  ASSERT_EQ(running.size(), Admission::kMaxQuickWrites);
+  world.run_for(5s);
+  EXPECT_FALSE(world.run(admission.admit_write(host.clock().now())));
+  EXPECT_TRUE(world.run(admission.admit_write(host.clock().now(), 0.01)));
+}
+
 TEST_F(AdmissionTest, WritesYieldToAShortQueueOnlyWhileThereAreSearches) {
   std::vector<Ticket> running;
   while (running.size() < 10) {
