@@ -743,3 +743,5 @@ That reader also accepted the new set-ups of `CrossingWrites` and `DeepQueues`, 
 | `FlippedBits` | as many unfinished handovers and records as the bad holder's own ranges have misfiled or unsettled. It counts them, and passes without a skip | The test came with the second word, and failed on two builds of three |
 
 `loop_back` of the tests' router also masqueraded the multicast searches for that router, so one test of UPnP failed now and then. It now takes only what it leads back in. No assertion changed.
+
+`before_first_write` now holds all writes while its action runs. Before, the later ones raced with it, which now and then showed [a real loss](bugs/racing-first-syncs-lose-a-claim.md). So the tests that use it are narrower, and nobody else has read this edit.

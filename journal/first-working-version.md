@@ -86,3 +86,17 @@ The standard benchmark on 16 peers, as medians of three runs in turn with `56abf
 | CPU a search, ms | 11.5 | 8.3 |
 | datagrams a search | 276 | 79 |
 | hard recall@1 | 0.931 | 0.978 |
+
+## After the second trial at full size
+
+The standard benchmark on 16 peers, three runs each in turn on a quiet machine. Every answer was complete and right. Why a search waits longer is not traced.
+
+| | `56abf27` | `9a6368f1` |
+| --- | --- | --- |
+| search p50, ms | 2.03, 2.12, 2.00 | **3.48, 3.48, 3.23** |
+| search p99, ms | 3.88, 4.01, 3.92 | **6.18, 6.05, 5.86** |
+| CPU a search, ms | 9.5, 10.2, 10.5 | 6.6, 6.8, 5.6 |
+| datagrams a search | 216, 222, 246 | 62, 61, 61 |
+| publish p99, ms | 198, 196, 225 | **243, 235, 243** |
+| hard recall@1 | 0.929, 0.919, 0.918 | 0.967, 0.981, 0.975 |
+| the preload, s | 3.1, 3.2, 3.1 | **5.6, 6.1, 5.8** |

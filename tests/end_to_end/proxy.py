@@ -63,12 +63,14 @@ def proxying(answer):
 
 
 def before_first_write(peer, act):
-    """An `answer` that passes everything on, and calls `act` once."""
-    waiting = [act]
+    """An `answer` that passes everything on, and calls `act` once. Writes that come meanwhile wait for it too."""
+    waiting, acting = [act], threading.Lock()
 
     def answer(request):
-        if request.is_write() and waiting:
-            waiting.pop()()
+        if request.is_write():
+            with acting:
+                if waiting:
+                    waiting.pop()()
         return request.send_to(peer)
 
     return answer
