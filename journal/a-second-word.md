@@ -1,6 +1,6 @@
 # A second word
 
-Among 60,000 volunteers some have bad memory or a broken build, and every peer believed any holder for good. [The manual](../docs/broken-holders.md) has today's rules, and [an open bug](bugs/what-one-holder-can-still-do.md) what is left.
+Among 60,000 volunteers some have bad memory or a broken build, and every peer believed any holder for good. [The last section](#the-rules-in-070) has today's rules, and [an open bug](bugs/what-one-holder-can-still-do.md) what is left.
 
 ## What one holder could do
 
@@ -81,3 +81,41 @@ Before the hubs' checksums and the second look at missing entries, the liar flip
 | 16 | 39 | none | 39 | over 95% |
 | 40 | 15 | none | 15 | 99.6% or more |
 | 100 | 6 | none | 5 | 99.8% or more |
+
+## The rules in 0.7.0
+
+### What one peer's word is not enough for
+
+| it says | a peer believes that if |
+| --- | --- |
+| a later [level](../docs/upgrading.md#levels) is open | 90% of the holders speak it, or two peers say so and fewer deny it. One is enough for a peer that knows no other, or that speaks the level and hears no other for 3 s |
+| a word has retired | a second peer knows that too, or one of the word's other holders has stored the plan |
+| a route is new to the peer, widens a range, keeps none of its holders, or leaps over 32 epochs | a second peer has one as new. A first route also counts if that peer knows none |
+| any other route | it is newer. If it is false, the range decides epochs until it has outbid it |
+| a peer's stamp has leapt by over 4,096 | a second peer has one as high |
+| a configuration is decided | it has voted for that. Or a member tells it, and it keeps half of the holders within 32 epochs. Otherwise it asks the other members, and refuses if one has a lease. Where all voters must agree, a lease does not stop a `recover` that has just called the peer |
+| the [network's clock](../docs/formats/replication.md#the-age-of-a-copy) is ahead | a second peer's is too, or a decided configuration shows it. One peer's heartbeats can hasten it by a sixteenth |
+| the [shared time](juries.md#the-protocol) is over 10 years ahead | a second peer's is too |
+| it owes records from another past | it began to say so within 5 minutes, or within an hour in a network that has had a `recover` |
+| a batch is forwarded, or may pass the guards | a member of the range forwards it. Only seals, signed removals and postings' tombstones pass the guards |
+| a writer gave it these entries, as a [hub](hubs.md#hubs) | they match the writer's checksums |
+
+A peer neither uses nor passes on a fact that it doubts. It asks whoever told the teller, and then the holders concerned. So doubted news costs each peer one more exchange, and a round trip for each hop. After two minutes it gives up.
+
+### Finding one
+
+Every 20 s each holder compares the hashes of up to 16 entries with another's. A holder that lacks one compares its whole copy with the others, and has 3 minutes for that.
+If it still lacks it, or the hashes differ, two more holders decide, and the one that is wrong is checked 32 times more.
+
+A peer logs whom it has caught: by those checks, with news that nobody confirms, or with a configuration that members disprove. After three times in an hour its [health](../docs/monitoring.md#health) names that peer.
+Nobody else is told and nothing is done, since a liar could turn that against the honest. A holder is also named for bad entries that its first holder has sent it, so suspect both. Stewards can [expel](../docs/members.md) either.
+
+### Undoing a false route
+
+If two peers have told one, the health of the holders that it hides names it:
+
+```sh
+mosaic steward revoke 0000000000000000/0@4294967295
+```
+
+Every peer then forgets that route, and the ranges tell theirs again. A retirement cannot be undone.

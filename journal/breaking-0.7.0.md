@@ -28,7 +28,7 @@ Each figure is from one run, beside one of the build before the change. All the 
 | [juries](juries.md), on their branch | Ten runs in which 1 to 10 of 4 to 24 peers froze with their clocks, while the others removed and published. In most, the others also lost power, restarted, returned on old disks or ran `recover`. No answer at the thaw was wrong |
 
 **`recover` beside ten frozen peers of 24** gave old answers in 5 of 12 runs with juries, and in 4 of 5 without. Wherever the place was recorded, it was a thawed peer. The operator had declared those gone for good, and they can hold majorities of their own.
-In one run of each build, the network was not whole 30 s after the cut had healed. Without juries, the ten were still `partial` after 70 s while the others served. That looks like a side that [needs `--rejoin`](../docs/running-a-peer.md), but we did not trace it.
+In one run of each build, the network was not whole 30 s after the cut had healed. Without juries, the ten were still `partial` after 70 s while the others served. That looks like a side that [needs `--rejoin`](../docs/recovery.md), but we did not trace it.
 
 ## Changed tests
 

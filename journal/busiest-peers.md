@@ -2,7 +2,7 @@
 
 ## The problem
 
-The busiest peer should have under twice the mean over each five-minute half of a [trial](../docs/load.md#a-trial-on-many-machines).
+The busiest peer should have under twice the mean over each five-minute half of a [trial](unattended-trial.md#a-trial-on-many-machines).
 On separate machines, 2,400 peers had about 2.5 in CPU and 2.2 in lookups. Over spells of 70 s, 12,000 had 2.35 in CPU, 1.95 in postings, and
 4.7 in lookups, or 9.7 after the hot words changed. [Earlier work](one-balancer.md) had measured how busy those peers were, but not who they were.
 

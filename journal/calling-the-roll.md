@@ -80,3 +80,29 @@ Since [packed lookups call the roll](bugs/ordinary-searches-call-the-roll.md), i
 ## What it costs a filter
 
 While results are lacking, a search calls the rest of the rolls, since a small crop may be in too few of the first. That makes a search for one picture behind 300 strangers' copies two to three times as long as an unfiltered one. Fewer rolls would lose such crops, so we kept them.
+
+## The rules in 0.7.0
+
+### How much a search asks
+
+Few descriptors survive a heavy edit, and those that do may cross a border between words. A search makes the likeliest lookups all at once: for bare descriptors about 90 among 16 peers,
+300 among 2,400, and 140 to 160 among 60,000, which go to 128 peers. What it finds never shortens it, so one copy hides no other. Its **breadth** sets how much it asks: 80 for bare descriptors and 192
+with keypoints, or a quarter of the descriptors if that is more.
+
+**Recall@1** is the share of edited copies whose original comes first. This is it for heavy edits, with a whole network's words in one process ([`recall_bench`](fewer-teams.md#result)).
+[Performance](figures-of-0.5.0.md#large-collections) has it for 400 million images.
+
+| | photographs | synthetic images |
+| --- | --- | --- |
+| 2,400 peers | 0.984 | 0.979 |
+| 60,000 peers | 0.970 | 0.963 |
+
+### How it works
+
+1. The peer sends each chosen descriptor to a holder of its word, or of several near a border.
+2. Each lookup returns its four nearest images. A hit votes by how far it stands out from the fourth.
+3. The peer reads the records of the best candidates, and compares each with the query. Only an image with a live listing is returned.
+4. While it has fewer than `k` copies, it asks for more hits from every lookup that is full of copies, excluded or removed images.
+5. If the images that it has read fill some lookups, or 4% of the lookups have only very close hits, it [calls their roll](calling-the-roll.md). So weaker copies hide no better one.
+
+Most searches take two rounds, which a picture's further views share: lookups, and then records. A round is one round trip, and a second if the holders [confirm](juries.md) it.

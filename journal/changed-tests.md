@@ -55,20 +55,20 @@ This compares today's README and manual with those of 9d7d5af. Some rows are lim
 | page | now |
 | --- | --- |
 | [performance](../docs/performance.md) | In the standard benchmark a search takes 4.6 ms, not 2.7, with twice the bytes and three times the datagrams. All other figures, and the README's, are from before the fixes. |
-| [routing](../docs/routing.md) | A read needs a majority of the range's voters, and one more round trip. A flood on a line costs up to 6 s of service, not 4, and the door may swing until it ends. |
-| [running a peer](../docs/running-a-peer.md) | Confirmations of reads are exempt from `--max-upload`. After a `recover` of half of the ring, absent peers and all clients need an empty folder, and so does a survivor that its peer never heard of. |
+| [routing](door-by-age.md#the-rules-in-070) | A read needs a majority of the range's voters, and one more round trip. A flood on a line costs up to 6 s of service, not 4, and the door may swing until it ends. |
+| [running a peer](../docs/recovery.md) | Confirmations of reads are exempt from `--max-upload`. After a `recover` of half of the ring, absent peers and all clients need an empty folder, and so does a survivor that its peer never heard of. |
 | [guarantees](../docs/guarantees.md) | Only one old disk is allowed while a peer from a network of 3 is away. After a restart of all, every write waits for the range of key 0. A write's limit does not pass on a frozen machine. |
 | [monitoring](../docs/monitoring.md) | A restore needs every member's folder put back or emptied, and latecomers emptied. One to three newer folders can undo it. |
-| [suspension](../docs/suspension.md) | Going down to three voters takes 45 s, not 20, and a second death then stops writes until an operator acts. A peer that has restarted skips its trial only after 3 s. A slow holder is replaced only if another peer can take its place. |
-| [placement](../docs/placement.md) | If all machines but one are full, publishes are `busy`. The only holder outside a machine stays even if it is slow, and writes wait for it. |
+| [suspension](fences.md#the-rules-in-070) | Going down to three voters takes 45 s, not 20, and a second death then stops writes until an operator acts. A peer that has restarted skips its trial only after 3 s. A slow holder is replaced only if another peer can take its place. |
+| [placement](one-balancer.md#the-rules-in-070) | If all machines but one are full, publishes are `busy`. The only holder outside a machine stays even if it is slow, and writes wait for it. |
 | [README](../README.md) | Among four peers, two slow ones hold up every publish. |
-| [writes](../docs/writes.md) | Publishes resume within about 10 s of an outage, not a few. |
-| [storage](../docs/storage.md) | A split waits for room for its copy. Under a limit of 512 MiB, writes cost more. |
+| [writes](write-retries.md#the-rules-in-070) | Publishes resume within about 10 s of an outage, not a few. |
+| [storage](store.md#the-rules-in-070) | A split waits for room for its copy. Under a limit of 512 MiB, writes cost more. |
 | [HTTP](../docs/http.md) | Dozens of racing replacements may be `busy` if they bring an image that is listed already, or use the new `replaces=`. The second image of a key is refused, and so is `replace=true` for a document without `page`. Features, arrays, headers, deadlines, slow transfers and concurrent reads have new limits. |
 | [commands](../docs/commands.md) | `--replace` leaves a rescan's original in another folder. A file fails if it may have rotted, if a sync cannot tell whose texts are whose, or if a picture was removed from its name and the cache is gone. Each used to pass. Without the cache, twins may not keep their own texts. Hard links, and two names for one file, can undo a removal. `--force` beside `--replace` no longer brings back a thumbnail. |
-| commands, [Python](../docs/python.md), [web page](../docs/web-page.md) | A write that gets no answer is reported only after 12 s or more. Python's `replace=True` needs a `name`, and refuses documents. |
+| commands, [Python](../docs/python.md), [web page](../docs/using.md#the-web-page) | A write that gets no answer is reported only after 12 s or more. Python's `replace=True` needs a `name`, and refuses documents. |
 | [searching](../docs/searching.md) | An answer stays `partial` if over 1,530 excluded images share a part with the query. |
-| [vocabulary](../docs/vocabulary.md) | Only the newest tombstones are handed over, so a late posting may stay on disk until a search meets it. |
+| [vocabulary](word-policy.md#the-rules-in-070) | Only the newest tombstones are handed over, so a late posting may stay on disk until a search meets it. |
 | [matching](../docs/matching.md) | Of TIFFs, only those with Deflate are said to have a checksum. Sparse TIFFs, some HEIC and AVIF variants, and arithmetic JPEGs without an end marker are refused. Some TIFFs and BMPs get another id. 92.8% of edited forms are called copies, where 95.1% were. A photograph of 12 megapixels takes 145 ms, not 85, though on a busier machine. |
 | [security](../docs/security.md) | A listing's default name shows its subfolders. A kernel without seccomp filters reads no picture files. |
 

@@ -26,7 +26,7 @@ Reading the code showed these loops. The gains are arithmetic, and count replies
 
 ## What we built
 
-[The manual](../docs/suspension.md#a-queue-is-no-death) has the rules, and [another page](../docs/gossip.md) those of gossip. There are four changes: the **excuse** with its reprieve, the **account**, **clocked gossip**, and fewer idle **chores**.
+[The last section](#a-queue-is-no-death) has the rules, and [another entry](gossip-budget.md#the-rules-in-070) those of gossip. There are four changes: the **excuse** with its reprieve, the **account**, **clocked gossip**, and fewer idle **chores**.
 
 The account is not the transport's retry account. Replies fill that one, so load would earn control calls just when there is no room for them.
 
@@ -101,3 +101,39 @@ Steady news of routes thus reaches the last peer of a tree four times later, at 
 - **The flag of slow peers stays** for suspended holders. It stands in for 8.7 routes, and goes with the suspensions.
 - **Looks for a move** make the idle figure vary. Each asks over 70 peers, and they come in the minute after a bulk load or an overload.
 - **Ended seats** are still walked each second: 1,000 cost 0.5 ms, and 10,000 cost 21. They grew from 12 to 24 over 160 replacements among 160 peers, and send nothing, so we left the 39 walks alone.
+
+## The rules in 0.7.0
+
+### A queue is no death
+
+A suspension costs votes and syncs, so in an overload it would feed its own cause. In a network of any size it takes up to 12 s more of silence while peers are congested or all the holders stall.
+
+Among [teams](one-balancer.md#teams), a member's silence also counts only beyond its **excuse**. That is the longest of these, and at most 30 s:
+
+| what the judging peer has seen | excuse |
+| --- | --- |
+| It is [congested](door-by-age.md#the-rules-in-070), or a fifth of the machines that it hears, and at least three, queue for 400 ms. | 3 s more for each second of that, fading by 1 s a second afterwards |
+| Most of its neighbours, and at least three, say that they are congested or are over 1.5 s away. | 3 s |
+| This member's replies have lately taken over half a second. | ten times as long as they took |
+
+A peer that dies in a calm network was on time until then, and has no excuse. The first two rows mean an **overload**. Until that has faded, no inquest is held,
+loads are not sampled, and no range moves unless its own reads are the trouble.
+
+The excuse grows with the fourth power of the network's size, up to 96 peers. Among 48 it is a sixteenth as long.
+
+### What lateness may cost
+
+Each second a holder calls as many voters as make a majority, and passes over those that are late. Of two holders that are both on time, only one calls. A late neighbour is still called every 4 s.
+
+Other calls that lateness causes are paid from the peer's **control account**, and wait while it is empty. Only time fills it: half a call a second, or a quarter in an overload, up to 64.
+
+| calls | go while the account is over |
+| --- | --- |
+| further heartbeats to the late, seeking a silent witness, surveys for the health | 0 |
+| asking further voters for a lease that is about to end | −16 |
+| inquests, another try for an epoch, looking for lost holders, and in an overload any improvement or move | −32 |
+
+The first try for an epoch is free, and so are trials. In an overload the three limits are 63 higher, so the savings stay for a real death.
+A call costs less in a small network, by the same power, and at a peer with more than three fellow holders.
+
+[Gossip](gossip-budget.md#the-rules-in-070) has its own budget. `mosaic_method_datagrams_sent_total` shows the traffic by kind, and [the journal](constant-control.md) has the figures.

@@ -3,7 +3,7 @@
 ## The question
 
 No whole network has held the 6,700 images a peer that the full size calls for. Do repairs of 1.5 GB, splits of lists of millions and restarts hold up under load, and what is the recall among 2.7 million images? That takes 600 GB, so one computer cannot say.
-[The manual](../docs/load.md#at-full-density) has the steps.
+[Another entry](unattended-trial.md#at-full-density) has the steps.
 
 ## Choices
 

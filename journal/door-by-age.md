@@ -1,6 +1,6 @@
 # A door that reads the age of datagrams
 
-The rules are in [docs/routing.md](../docs/routing.md#overload). They replace [the pressure](pressure.md), its pace, and the meter's paths.
+The rules are [below](#the-rules-in-070). They replace [the pressure](pressure.md), its pace, and the meter's paths.
 
 ## The problem, and how we knew
 
@@ -86,3 +86,64 @@ On real peers, `bench/starved.py` at the full share, one run each on a busy comp
 - The slowest eighth of the machines sets the capacity of `starved.py`, since askers keep choosing them and every publish waits for them.
 - By reading, at full size some machine always queues. So a partition that makes most searches late would shed the others too.
 - Clean-up has no share of its own, and a search is not charged for the records that it reads.
+
+## The rules in 0.7.0
+
+### What a peer measures
+
+| measure | how |
+| --- | --- |
+| the queue in its thread | How long datagrams and HTTP requests wait, in the middling one of three spells of 50 to 150 ms. So a brief stall does not count. |
+| the queue on its line | Every datagram carries the network's shared time, so its age is known. The queue is what the requests from most of the last seven machines exceed the **reach** by, or half of that for round trips. They must have come steadily. Of a search's round trips only the quickest count, since the rest tell of slow holders. |
+| losses | Gaps in the datagrams' numbers show them, leaving out the worst machine. A [short queue](short-buffers.md) overflows before it is long, so losing 2.5% in runs of three or more, or 6% in any way, counts as a queue of 50 ms, as far as searches are late for it. |
+| the reach | One and a half times the quickest round trip to the second furthest neighbour, or what most other peers report if that is more. It follows a path that has become longer by 15 ms a second. |
+| lateness | How long its last search took, over 200 ms plus twice the reach. |
+
+Every datagram reports these of its sender, and its age shows a queue on the sender's way out. A **strain** is a queue over the 50 ms that are bearable. From 370 peers on, a wait of 6 ms for the thread
+counts as that much, since a search waits for the worst of hundreds.
+
+In the table below, "the queue" is this peer's or the network's, whichever is longer. The first 50 ms on a line count, there and in its strain, only once the level has lasted.
+
+The network's strain is the one that a third of about 30 peers report, or a majority in a small network. One machine of three or more never decides it alone.
+While most searches are late, the second worst machine's strain counts too, up to their lateness. So a few slow machines shut no door for as long as searches get round them, and neither does a partition.
+
+### The rule
+
+While the network's strain is over one, each peer's **level** rises. Each step of it halves the share of requests that get in, and a long queue sheds more at once.
+Afterwards it ebbs: slowly while the traffic is near what filled the network, and within seconds if it is far less. Among under 48 peers it ebbs up to four times as fast. Peers move their levels towards most of the others'.
+
+Publishes bear the same level while they make a quarter of the requests between peers. The kind that makes more than its share is shed harder, and the other less.
+They cannot go round a machine, so while there is a level they bear up to three more steps if any machine queues for over 200 ms.
+
+| when | effect |
+| --- | --- |
+| requests suddenly come twice as fast, through a queue of 10 ms on the line | A flood may have begun. Publishes wait for up to 1 s. Searches wait for up to 0.2 s, and get `busy` if the queue is then over 80 ms. |
+| a request loses its lot | It gets `busy`. Until the level has lasted, a search first waits 0.2 s for the queue to pass, and a publish 3 s. |
+| this peer's own queue is over 100 ms | Its door sheds too, for as long as that stands. |
+| 512 searches run here, or their number times the queue comes to 0.5 s | Further searches are treated likewise. |
+| the queue is over 20 ms. If this peer has made or served a search in the last 10 s: over 20 ms divided by the publishes running here, and over 3 ms | Further publishes wait, for up to 3 s. Removals wait likewise beside other removals, but are never refused for it. |
+| many publishes come to one peer at once | It begins 512 divided by the number of peers, and at least two. More follow as those end, or once they have waited 2 s without pressure. |
+| a publish has taken over 5 s, as it may with slow disks | The peer runs fewer at once, until quick ones follow or 30 s have passed. |
+| the strain is over 0.4, or the peer is congested | Background messages that are not urgent leave one at a time, at gaps of up to 8 s. No hub that is alive is gone round. |
+| the queue is over 30 ms, round trips are 60 ms longer than the reach, or the level has lasted | The peer is **congested**. Background writes are paid for as long shots, hedges wait longer, and no write takes a detour. |
+| there is a level | Resends and detours wait up to four times as long. |
+| a third of the peers have queues of 125 ms | Nothing is hedged, and a search that has run for 0.7 s asks no more. |
+
+While queues are under 25 ms, 32 searches and 32 publishes may always run in the whole network, divided evenly among its peers.
+
+A peer whose queues are full, or would use up half of a request's time, answers `busy` to the peer that asked. That one turns to
+another holder or asks again later, and does not take it for dead.
+
+### One client that floods a peer
+
+Each request is judged by the load that would be left if no client asked more than its own does. So a flood gets `busy` while the peer's other users get in, and their pictures are read first.
+A client is an IP address, or the one that a proxy nearby appends to `X-Forwarded-For`. Programs on one address share their fate.
+
+### Blind spots
+
+- A sudden flood on lines gets in for 0.1 to 0.2 s, and on processors for longer. Ten times the capacity therefore costs 2 to 3 s of service.
+- If all paths become over 100 ms longer at once, a busy network sheds until the reach has followed.
+- If only the holders of one popular range are swamped, searches that need it are partial until the load has moved.
+
+Watch `mosaic_congestion_seconds`, `mosaic_lag_seconds`, `mosaic_searches_refused_total` and `mosaic_retry_balance`. `mosaic_method_datagrams_sent_total` tells which kind of message has grown.
+The reasons and figures are in the journal, for [retries](retries-and-overload.md) and [the door](door-by-age.md).

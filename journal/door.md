@@ -1,6 +1,6 @@
 # A door that hears from every datagram
 
-This replaces the signal and the door of [retries-and-overload.md](retries-and-overload.md). The rules are in [docs/routing.md](../docs/routing.md#overload).
+This replaces the signal and the door of [retries-and-overload.md](retries-and-overload.md). The rules are in [a later entry](door-by-age.md#the-rules-in-070).
 
 ## The problem, and how we knew
 

@@ -1,6 +1,6 @@
 # Writes that do not wait for a late holder
 
-A late holder is now suspended within a second, for all its team's ranges at once. [Suspension](../docs/suspension.md) has the protocol as built. Parts of the design [remain](#what-remains).
+A late holder is now suspended within a second, for all its team's ranges at once. [The last section](#the-rules-in-070) has the protocol as built. Parts of the design [remain](#what-remains).
 
 ## The problem
 
@@ -187,3 +187,61 @@ It leaves out seven voters, splits, a voter's replacement by another peer (`dati
 | Tellings name the suspended holders, so that nobody waits for an end | The last row of the first table: 0.5 s of the p99, and ends could be long | Each reply to a hearing would carry about 330 names, and juries would have to hand them on. It is the fallback if short ends fail. |
 | Read two holders | No lease at all | It doubles the lookups, which are half of the budget. |
 | One team-mate's grant | Shorter ends for the same heartbeats | If the grantor is late too, nobody knows what it has promised. |
+
+## The rules in 0.7.0
+
+### Who is late
+
+A holder whose batch, parcel or heartbeat is overdue gets an **inquest** from a fellow holder, the **judge**. The judge sends it a **probe**: a full datagram, to be echoed after a sync.
+Unless the echo comes at once, the range's other members probe it too, as **referees**. They wait for 250 ms and two round trips, and at most 500 ms.
+An echo does not count while the suspect alone loses datagrams, at four places among its last 32.
+
+| finding | when |
+| --- | --- |
+| late | The judge has no echo. Nor have half of the referees, or at least two and more than are silent themselves. The suspect has had six times as long as they took to say so. |
+| nothing | Among teams, two referees are half a second away, or one and the suspect has a queue. Or two machines have queues, and the suspect has one or a referee is silent. An overload begins so. |
+| nothing, for now | Many machines are [graded](grades.md#slow-holders) as lagging. Then it takes two verdicts, or 5 s without any echo if the suspect is graded too. |
+| all are late | Most referees are silent. The judge holds no inquest for 2 s, and then needs two verdicts. |
+
+A holder on a **swamped** machine needs no inquest, and no overload excuses it. Its machine's grade and its round trips must both show a queue that is too long for the share of machines that have one:
+a round trip of 0.8 s for a fiftieth, up to 5 s for an eighth. If more queue, all are borne.
+
+Referees are on neither's machine. With only two machines, nothing tells the ends of a bad line apart, so the one with most votes suspends the other. If neither has most, writes wait.
+
+Nobody is suspended where that would not help: while no writes come, or if the others have a like `--max-upload`. Nor is a slow holder
+without which the range would have fewer than three, or have them all on [one machine](../docs/peers.md#machines-and-regions), or in one of three regions.
+
+### Edits
+
+Suspending a holder, taking it back and promoting it are **edits**. One message proposes an edit for all of a team's ranges, and each voter syncs once in each phase.
+A stall thus costs about 130 datagrams of votes. Whatever changes the voters, or needs a third suspension, is planned and voted on for each range.
+
+### Ending its lease
+
+Nobody waits for the vote, but the first write after it waits until the suspended holder's [lease has ended](juries.md#the-protocol) and the juries have been told. So ends are short:
+
+| an end lies beyond the next heartbeat by | |
+| --- | --- |
+| 450 ms and two round trips | always |
+| more, which fades within half a minute | after the holder has stalled, or has had to ask further voters |
+| up to 3 s in all | while there are queues |
+
+No write waits for a holder that has itself voted for its suspension, or has stopped cleanly.
+
+### While it is suspended
+
+The range goes on with three copies, and neither splits nor moves. If a second holder is suspended, the quickest witness **stands in**: it takes the new writes at once, and becomes a witness again when three serve.
+It also copies the range, among teams only after 12 s, or longer in an overload. If it finishes first, it stays.
+
+A silent voter loses its vote after about 20 s, and two lose theirs after 5 s. An outage puts off only the copying, since a vote is cheap to move and more deaths may follow.
+But silent voters stay for 45 s if [one region](one-balancer.md#machines-and-regions) would otherwise get the majority, or if only three voters would be left.
+Those three decide only all together, so if one of them dies too, it takes a new peer at its address, or [a rebuild](../docs/recovery.md#rebuilding-lost-ranges).
+
+### Coming back
+
+A suspended holder shows that it keeps up while no write waits for it. Each second it gets a **trial** of batches that it has missed, which it must sync and answer with as many bytes.
+Deletions come first, so that a slow holder still loses what users remove. It must be on time for 2 s. A line that has lost or queued replies, and each relapse within a minute, raise that to 8, 32 and 64 s.
+
+On its return it takes the batches that it still lacks from another holder's memory. If those do not reach back far enough, it compares its whole copy.
+Among teams a first holder gets its place back, so routes stay right, and a peer tells the network that it is slow only after 8 s.
+One that keeps up only now and then is replaced after 15 minutes. A replaced holder gets no new ranges for 2 minutes to an hour, unless no other peer can take them.

@@ -6,7 +6,7 @@ so none of it describes the present program. It is the baseline for those change
 The current figures are in [docs/performance.md](../docs/performance.md), and `experiments/plots.py` drew the two plots.
 
 The figure that matters most is the p99 wait of a search under open-loop load, while others publish. A partial or `busy`
-answer is a miss, and [`mosaic load`](../docs/load.md) checks every answer. Times are from descriptors, without extraction,
+answer is a miss, and [`mosaic load`](../docs/testing.md#clusters-and-load) checks every answer. Times are from descriptors, without extraction,
 except under [Features](#features). `a (b to c)` is a median and its range.
 
 Except under [Separate machines](#separate-machines) and [Large collections](#large-collections), peers are real processes

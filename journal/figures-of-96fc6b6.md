@@ -3,12 +3,12 @@
 This was its page on performance. Most of it was measured on 9d7d5af, and has not been repeated since.
 
 The figure that matters most is the p99 wait of a search under open-loop load, while others publish. A partial or `busy`
-answer is a miss, and [`mosaic load`](../docs/load.md) checks every answer. Times are from descriptors, without extraction.
+answer is a miss, and [`mosaic load`](../docs/testing.md#clusters-and-load) checks every answer. Times are from descriptors, without extraction.
 
 Under [Targets](#targets), peers are real processes on loopback, on a few of the 32 AMD EPYC cores of a virtual machine with 125 GiB.
 It was busy with other work, which inflates waits and even CPU times. Run the scripts after `make`, with
-`PYTHONPATH=scripts python3`. Recall is in [Searching](../docs/searching.md#how-much-a-search-asks) by the size of the network, and
-in [Matching](../docs/matching.md#measured) by kind of edit.
+`PYTHONPATH=scripts python3`. Recall is in [Searching](calling-the-roll.md#how-much-a-search-asks) by the size of the network, and
+in [Matching](../docs/performance.md#what-a-search-finds) by kind of edit.
 
 **All figures but those of [the standard benchmark](#the-standard-benchmark) were measured before this version's fixes.** Searches have since gained round trips, and about twice the traffic.
 
@@ -23,8 +23,8 @@ A figure is of one run unless its method says otherwise, and a bold one misses i
 | slowest publish meanwhile | 5 s | 3.0 s | the same |
 | every range is back at 4 copies | 60 s | 26 s | the same |
 | busiest peer over the mean: CPU, lookups, postings | 2 | 1.43, 1.61, 1.61 | `bench/balance.py --peers 480 --spells 6`, over 180 s in which the hot words stay |
-| hard recall@1 with the words of 60,000 peers: photographs, synthetic images | 0.97, 0.95 | [both met](../docs/searching.md#how-much-a-search-asks) | `recall_bench --half 1`, in one process |
-| teams that a search asks there | 128 | **[about 186](../docs/searching.md#how-much-a-search-asks)**, and 201 once hot words have split | the same, and with `--adapt` |
+| hard recall@1 with the words of 60,000 peers: photographs, synthetic images | 0.97, 0.95 | [both met](calling-the-roll.md#how-much-a-search-asks) | `recall_bench --half 1`, in one process |
+| teams that a search asks there | 128 | **[about 186](calling-the-roll.md#how-much-a-search-asks)**, and 201 once hot words have split | the same, and with `--adapt` |
 | CPU of a search over Faiss's, at hard recall 0.96 and 0.98 | 0.5 | **0.75, 0.63** | [16,000 images](search-cost.md), medians of three |
 | private memory of a full-size peer, at ten times its share of the load | 64 MiB | 55 to 61 MiB | `bench/store/whole_peer.py COPY_SET`: 8 million postings with their records, 250,000 words, and the tables of 60,000 idle peers. Runs differ by about 5 MiB |
 | during a bulk load | 64 MiB | 63.5 MiB | the same |
@@ -36,7 +36,7 @@ lower figures are for 16 lists, and the higher for one (`store_bench COPY_SET DI
 
 ### Slow peers, overload and partitions
 
-`PYTHONPATH=scripts:tests chrt -r 1 python3 bench/slow_peers.py --peers N ROW...` runs [these faults](../docs/simulator.md#slow-peers-overload-and-partitions) on real
+`PYTHONPATH=scripts:tests chrt -r 1 python3 bench/slow_peers.py --peers N ROW...` runs [these faults](stress-trials.md#slow-peers-overload-and-partitions) on real
 peers, and counts at the healthy ones. Nine kinds of slowness ran on 6 and 12 peers, and four on 120. The [journal](stress-trials.md#calm-and-fault-in-turn) has every row.
 
 | | target | 6 peers | 12 peers | 120 peers |
@@ -58,12 +58,12 @@ It can pass 100%, because the rising load that finds the peak stops a little sho
 
 Service was back within 2.2 s of the end, against a target of 5, except that it took **25 and 20 s** where the lines of 120 peers were the limit.
 
-For some seconds after all of a range's holders have stalled, [none of them is suspended](../docs/suspension.md), so a slow one holds up publishes for that much longer.
+For some seconds after all of a range's holders have stalled, [none of them is suspended](fences.md#the-rules-in-070), so a slow one holds up publishes for that much longer.
 
 ## Separate machines
 
 Each virtual machine has two cores and 60 peers, and sends its share of the full load: 5 searches and 2 publishes a second. One
-[script](../docs/load.md#a-trial-on-many-machines) runs each trial. Traffic passes through tunnels on the same cores, and the machines' speeds differ by two times or
+[script](unattended-trial.md#a-trial-on-many-machines) runs each trial. Traffic passes through tunnels on the same cores, and the machines' speeds differ by two times or
 more, so compare only figures from the same machines.
 
 ### 2,400 peers, beside 0.4.0
@@ -107,9 +107,9 @@ hot words every 2 minutes. At half time two machines lost power for good, and tw
 
 - No answer was wrong. Afterwards a sample of 4,143 images was found with its copies, and all 7,580 removed images were gone.
 - In the first 10 s of the faults, every publish was acknowledged, with a p99 of 4.2 s.
-- Ranges were short of copies for **128 s**, against a target of 60. That includes the capped peers' ranges, which [wait 2 minutes](../docs/suspension.md#coming-back) before a replacement.
+- Ranges were short of copies for **128 s**, against a target of 60. That includes the capped peers' ranges, which [wait 2 minutes](fences.md#coming-back) before a replacement.
 - A search adds 32 ms of CPU, 427 datagrams and 128 kB over all peers, and a publish 49 ms, 476 datagrams and 334 kB. An idle peer's second costs 0.96 ms and 5.0 datagrams.
-- The busiest peers are mostly [gateways](../docs/gossip.md), which carry their machine's gossip on top of an ordinary share of the work.
+- The busiest peers are mostly [gateways](gossip-budget.md#the-rules-in-070), which carry their machine's gossip on top of an ordinary share of the work.
 
 The same machines were then put in **three regions**, 150 ms apart, with a new network of 2 images a peer and two spells of 70 s. For the first 25 s of the second spell,
 a tenth of the machines were cut off, all in one region. They are not counted.
@@ -137,8 +137,8 @@ Mosaic's tail is shorter than theirs because it asks another holder when one is 
 
 ## The standard benchmark
 
-[`make bench`](../docs/load.md#make-bench) runs 16 peers on a quiet machine with 32 cores. This version and build 9d7d5af ran in turn, three times each, and every answer
-was complete and right. Searches now pay for [confirmed reads](../docs/proofs.md#confirmations), and read further records so that no copy hides another.
+[`make bench`](../docs/testing.md) runs 16 peers on a quiet machine with 32 cores. This version and build 9d7d5af ran in turn, three times each, and every answer
+was complete and right. Searches now pay for [confirmed reads](juries.md#confirmations), and read further records so that no copy hides another.
 
 | | this version | 9d7d5af |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # A flood's first sign, and signals that end with their queue
 
-The rules are in [docs/routing.md](../docs/routing.md#overload). They change [the door that reads ages](door-by-age.md).
+The rules are in [the door's entry](door-by-age.md#the-rules-in-070). They change [the door that reads ages](door-by-age.md).
 
 ## The problem, and how we knew
 

@@ -75,3 +75,72 @@ The 17 KB include 10 s of savings. These are means: a gateway took in up to 80 K
 - Floods were first recognised by large messages. A link at its budget sends small ones, so links went on being replaced and compared,
   and the test of the bound failed. The sender now says that it is behind.
 - We guessed that naming all mates on a new link would shorten a start. Among 7,200 peers it took 9.0 s either way, so it is not in.
+
+## The rules in 0.7.0
+
+### Finding peers
+
+| event | what happens |
+| --- | --- |
+| a peer joins | It calls an address from the invite, and fetches the directory and the vocabulary from another peer. In a large network that is one on its own machine, if there is any. |
+| a peer restarts | It calls addresses that it saved in its data folder, so the invite's peers may be long gone. Its address may have changed. It saves them anew within a second when fewer than 16 of those peers are alive and it knows others. |
+| something changes | [Gossip](#the-rules-in-070) reaches 50 peers in milliseconds, and thousands in about 10 s. Until then a stale route costs a redirect. |
+| all known holders of a key fail | The peer asks one peer near the key and two random ones for a newer route. It does so up to four times a second and for four ranges at once, while its [retry account](retries-and-overload.md#retries) lasts. |
+| a peer dies | It is listed as gone for a week, or for an hour while more than 256 are gone. A peer wrongly listed as gone corrects that at once. In a large network, a peer that finds most others silent lists none of them. |
+| all peers restart at once | Only peers that announce themselves again are listed as live, so departed peers do not reappear from old folders. The list of gone peers starts empty. |
+| a partition ends | Peers keep probing gone peers, every 2 to 4 s in a small network and every minute in a large one. |
+
+A `--client-only` peer asks for news once a second. Nobody calls it, and it is not listed.
+
+### Links
+
+Below 96 peers each has about four links to random others, news passes in milliseconds, and gossip has no budget.
+
+From 96 peers on, the peer with the lowest address among those with one `--machine` label is that machine's **gateway**. Only
+gateways have lasting links to other machines. The other peers form a tree below theirs, so a fact reaches a machine about three
+times and each of its peers once. A peer whose parent falls silent finds another within about 12 s.
+
+A partner that leaves three calls unanswered is listed as gone. In an [overload](constant-control.md#a-queue-is-no-death) each call waits up to 8 s instead of 2, and the link ends without a report.
+
+### The clock
+
+News along a quiet link goes at once. After that the link rests, and gathers what comes meanwhile into one message.
+
+| link | rests for |
+| --- | --- |
+| within a machine | 4 s. For news of peers it is shorter below 550 peers: 8 ms for each beyond the 48th |
+| between gateways | 0.25 to 1 s, and less the more peers a gateway serves |
+| of a peer on a machine with fewer than 4 | 4 ms for each peer beyond the 48th, up to 2 s |
+
+A link without news has an exchange every 6 s. So a peer in a tree sends a third of a datagram a second when idle, and a half while little changes all the time.
+
+### The budget
+
+News beyond a link's **allowance** waits, and the topics that are behind share it equally.
+
+| | on a machine with 4 peers or more | otherwise |
+| --- | --- | --- |
+| news along one link, at an idle peer | 12 KB a second, or 250 routes | 3 KB a second |
+| the same under load | what searches and writes leave of ten datagrams a second, and at least 3 KB | 3 KB a second |
+| links that bring all the news | 1, or about 4 at the gateway | about 4 |
+| catching up on a new link | 3 KB a second, or as for news at the gateway | 3 KB a second |
+
+[Congestion](door-by-age.md#the-rules-in-070) of 60 ms halves these rates, and more lowers them further. A peer passes the news on to at most six of its own machine.
+
+Unused allowance is saved for 10 s. For news of peers it is 6 minutes, so that all hear quickly of an outage, and for catching up 5.
+
+A table that has doubled within the last 3 minutes is being filled, as after a start, a founding or an import of words. Its
+additions are exempt from the budget, wait at most 1 s at a link, and pass at up to 10,000 facts or 1 MB a second.
+
+### What is news
+
+A partition that cuts off a tenth of the peers suspends a holder in a third of the ranges. Among 60,000 peers, those routes would use up the budget for minutes.
+So from 96 peers on, a route goes on naming a holder that is suspended or has restarted, and the news is one fact about that peer. That a peer is merely late is no news.
+
+| change to a range | its route is gossiped |
+| --- | --- |
+| a holder is replaced or added, or the range splits or is rebuilt | at once |
+| a holder is suspended, restarts or returns; another stands in for it, or becomes the first holder | only if that lasts for 2 to 4 minutes, or fewer than two of the named holders serve |
+
+Readers pass over a peer that is listed as gone or slow, and writers try the next in line. A holder that is asked in vain says who serves just now, which the asker keeps for 10 s.
+[The journal](routes-without-suspensions.md) has the figures.

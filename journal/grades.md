@@ -98,3 +98,19 @@ On a later build the first row missed again, at 1.23 in seed 1. A message that h
 
 Under ten times what starved machines bear, grades raised the peak that the row finds, from 122 and 98 requests a second to 135 in both seeds. The flood is a multiple of that, and its goodput after 3 s fell from 82 and 95% of the peak to 62 and 35%.
 We did not separate the larger flood from any harm by grades that are stale while the queues drain.
+
+## The rules in 0.7.0
+
+### Slow holders
+
+An asker in a large network meets a holder once in minutes, so from 96 peers on it learns who is slow from **grades**. They ride on datagrams that travel anyway, and reach 60,000 busy peers in about a second.
+
+| step | rule |
+| --- | --- |
+| a peer measures its **lag** | The mean wait for its thread and upload limit, plus the delay on its line. That is the mean age of the requests from its region, or the least that a neighbour's round trip has grown, whichever is more. A loss counts as 100 ms. Peers that are slow themselves are left out. A queue that has held up the last four requests counts at once. |
+| it grades itself | If its lag is over twice the usual plus 2 ms. Every datagram tells its sender's lag, and the usual is their lower quartile. A machine's [gateway](gossip-budget.md#links) speaks for the machine by the median of its peers or by that queue, and one of those only if it is slower still. |
+| askers choose | They add a half to one and a half times the grade, at random, to the holder's distance. So a slow holder nearby may still beat a far one, and a quick holder that gets too much is relieved. |
+| a graded peer searches | It waits twice its grade longer before it hedges. From a lag of 250 ms it refuses ever more of its own searches, and from 600 ms of its publishes. |
+
+Hubs, tellers and jurors are chosen by grade too. A queue is known everywhere after 1 to 2 s, a slighter lag after about 5 s, and a recovery after 15 s or more. Above 200 machines a grade is a mean over a longer time and changes more seldom: at most once a minute among 6,000, and every ten minutes among 60,000.
+Grades cannot help a range whose four holders are all slow. With a quarter of the peers slow that is one range in 256, which a third of the searches at full size meet.

@@ -51,3 +51,29 @@ keys means the same at every holder. The price is a second round trip for lookup
 In 2 of about 15,000 seeds a peer reported a handover in progress for ever. A proposal had reached it, but not the holder
 that led the range next, so nobody took the plan up. Answers stayed right. Every 30 s a holder now offers such plans to the
 first holder again, and both seeds pass with that change alone.
+
+## The rules in 0.7.0
+
+### The handover
+
+The word's first holder carries out every rule in the same way, from a **plan** that names the successors. The plan and its progress are stored beside the list, so
+whichever peer becomes first holder goes on from the last checkpoint, about a second back.
+
+| phase | begins when | a write | a lookup |
+| --- | --- | --- | --- |
+| proposed | the first holder stores the plan | waits until the word is frozen | reads the word, then the successor |
+| frozen | every holder has saved the plan | goes to the successor | reads the word, then the successor |
+| retired | every posting is saved at its successor | goes to the successor | reads the successor |
+
+The newest tombstones go to all the successors, where they stop any posting that arrives late. If an older one stayed behind, its late posting is never returned, and the next search that meets it deletes it.
+
+On retirement the plan joins the vocabulary, and the holders delete the list. They keep the plan for good, and hand it to any peer that still comes to the word.
+In a network of several regions they keep the list for 3 s more, so that searches need no second [far clock](juries.md) while the news spreads.
+
+### After a recovery
+
+A word whose range is [being refilled](../docs/formats/repair.md) takes no new plan and does not retire. Its holders store any retirement of it again that they hear of.
+
+If `mosaic recover` leaves two sides working, each may retire the same word in its own way. When they meet, both plans stand, so no posting has to move.
+New postings follow the plan with the lower fingerprint. Lookups and removals also follow the other, its **rival**, which doubles their cost under that word for good.
+A side that still has the word's list hands it over by the other side's plan.

@@ -91,3 +91,22 @@ We had guessed 0.6 ms for the first, which in fact cost as much as everything el
 
 A commit's name is missing from a source archive and says nothing of local edits. So the version ends in a digest of the
 sources, which any tree can compute. The price is that finding the commit behind a digest takes a search.
+
+## The rules in 0.7.0
+
+### How a peer knows
+
+Each peer adds to its own entry in the [directory](gossip-budget.md#finding-peers) that it is slow or full, and each counts
+live copies from the routes that it knows anyway. So nothing is sent while nothing changes. A peer also goes by its own
+answers of the last 12 s, leaving out requests with a shortened `deadline_ms`.
+
+A member of a range that lacks its lease, misses a holder or has not been readmitted after a restart asks the range's other members. If no holder serves, or one
+is heard by none of them, it adds to its entry that it is **stalled**. Below 3,000 peers, that makes every peer `unavailable`.
+
+The state changes within 15 s of a fault. A peer that is late only now and then, as on a lossy line, can take somewhat
+longer to be named. A network of 96 peers or more has further exceptions:
+
+- A range that has lost its quorum is reported by its remaining members, if over 60% of a sample of the peers answer them. If they do not, as on the small side of a partition, or if no member is left, it can take 30 s or more.
+- Among thousands of peers, news takes about 10 s to spread.
+- A slow peer is named only once it is suspended, which takes writes for it to hold up.
+- A peer that holds nothing, on a machine that is cut off with other peers on it, finds out only when its requests fail.

@@ -24,7 +24,7 @@ receipts. Two thirds of the datagrams were a write of about 200 bytes or its ack
 
 ## What we chose
 
-[The manual](../docs/writes.md#hubs) describes it. The wait moves from the first holder to the hub, and does not add to it.
+[The last section](#hubs) describes it. The wait moves from the first holder to the hub, and does not add to it.
 
 | choice | why |
 | --- | --- |
@@ -110,3 +110,41 @@ sockets since, which takes up to 0.5 s off that schedule, but we did not repeat 
 | two levels of hubs | none, by arithmetic | Each level costs about 50 datagrams, which is what it saves. |
 
 Hubs are chosen without regard to regions, so across regions they add a round trip.
+
+## The rules in 0.7.0
+
+### How long writes wait
+
+A busy first holder **gathers** writes, so that each holder syncs many at once. A quiet one passes each on at once.
+
+| write | gathered for at most |
+| --- | --- |
+| to more than 16 first holders, such as a publish's postings | 1.5 ms for each peer of the network, from 40 to 750 ms |
+| to a publisher's catalogue, whose 256 keys a whole network may be writing | 0.5 ms for each peer, from 40 to 250 ms |
+| any other, and a word's handover | 0.5 ms for each peer, from 40 to 100 ms |
+
+From 334 peers on, a write to more than 16 first holders and its reply are [patient datagrams](../docs/formats/datagrams.md#patient-datagrams),
+which may each wait 250 ms more. From 350 peers on, [hubs](#hubs) do most of the waiting for a publish.
+
+### Hubs
+
+In a large network a publish has only a posting or two for each of hundreds of first holders. So from 350 peers on (`--hubs-from`), publishes
+share their messages. First holders are divided into **zones**: 5 among 350 peers, and 52 among 60,000. A publish sends each zone's **hub** its **share** of the entries.
+The hub collects the shares of all publishes for up to a second, or less in a quiet network, and sends one message to each first holder.
+
+Peers take turns as hubs, by the time of day. One with a wrong calendar or a stale directory picks another hub, which only costs messages.
+
+The first holder does not gather again what a hub has collected. A peer that is [graded](grades.md#slow-holders) slow is passed over as a hub.
+
+A bulk publisher is its own hub, in networks of 96 to 2,048 peers. That begins when its unfinished writes of the last moment come to 128 KiB, and to 1 KiB for each first holder.
+
+Each entry passes the hub with a checksum of two bytes, which the first holder checks. A hub stores nothing and decides nothing, so a share may go a second way:
+
+| if | then |
+| --- | --- |
+| the hub is silent 0.3 s after its usual time, or has not finished 2 s after it | The share also goes to the zone's **reserve**, where the other late shares meet. The [retry account](retries-and-overload.md#retries) pays, and nothing is sent under [pressure](door-by-age.md#the-rules-in-070). A hub that has answered is waited for while any machine's grade is 0.3 s or more. |
+| the hub has no room | Up to five reserves are asked. |
+| a first holder has refused a key, for example because its word has retired | The publish writes that key directly. |
+| a key is unsaved 4 s after the usual time, or later under pressure or beside such a machine | The same. It is the last resort, since it meets the same first holder at many times the messages. |
+
+`mosaic_hub_shares_repeated_total` and `mosaic_hub_shares_unsaved_total` count those shares, and should be small beside `mosaic_hub_shares_saved_total`.

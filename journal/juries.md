@@ -140,6 +140,11 @@ Three ways to close that too were thought through: a list of overruled juries th
 
 [A holder that has lost its voters](through-a-cut.md) is a separate step.
 
+### Confirmations
+
+Reads other than searches, and rechecks, are confirmed. After the question has come, the holder asks a majority of the range's voters whether they have accepted an epoch that drops it. No clock takes part.
+It asks the quickest, in one message each for all the questions that are waiting, and more if those are late. A voter's answer also serves all earlier questions. After about a second it declines.
+
 ### The price
 
 A telling fails while all three juries of some panel lack a majority. No range that has dropped a holder then saves anything, until the cut heals or `recover` runs. Publishes fail in such a loss anyway, but removals in the surviving ranges did not.

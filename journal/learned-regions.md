@@ -17,7 +17,7 @@ Ranges seek a group out only from a seventh on, and keep their copy there down t
 
 **Near is easy to prove, and far is not.** One prompt answer settles it. A starved machine's round trips are long but uneven, so far takes four that agree.
 
-**The founder assigns the first areas,** and after that each peer looks after its own. See [the manual](../docs/regions.md).
+**The founder assigns the first areas,** and after that each peer looks after its own. See [the last section](#the-rules-in-070).
 
 ## What we tried for the founding
 
@@ -74,3 +74,35 @@ Four copies in three areas leave two areas with one holder each. If that one is 
 In the run of 6,000 the hosts starved an eighth of the machines, which would do. We did not trace that run itself.
 Placement replaces an area's only holder from that area, which `Areas.TeamsReplaceTheirOnlyHolderInAnAreaFromThatArea` holds it to. It does nothing while that holder is only slow or suspended.
 Six copies would end the wait, for half as much again in storage and writes. Moving the fourth copy to the area of a lastingly slow holder would be cheaper. Neither is built.
+
+## The rules in 0.7.0
+
+### What a range keeps
+
+| network | copies | votes |
+| --- | --- | --- |
+| two or more large areas | one in each, up to four. The rest go to the least loaded peers | |
+| three or more large areas | the same | at most three of seven in any area |
+| labels or providers | in as many regions as can bear that: a large one bears a copy of every range, and small ones bear one between them once they are large together | with three regions or more, and copies in two, at most three in any |
+| a lone distant peer, or a lone label | its share, like any other peer's | the same |
+
+So no region or area is given over twice its share of the copies. A provider with half of the peers gets one copy of each range, and some of its peers stay spares. [Machines and peers that stay up](one-balancer.md#machines-and-regions) come first, then regions, then areas.
+A peer in a small area reads from the nearest large one.
+
+### How a peer finds its area
+
+A peer is **near** once it has answered within 80 ms, not counting the time at either end. It is **far** only if four of up to eight round trips are longer and agree within 15 ms.
+Queues and starved machines make round trips uneven, so they count as neither.
+
+| event | what happens |
+| --- | --- |
+| founding | The founder groups 64 peers by distance. If they form several groups, every peer joins the nearest before the ranges are dealt. |
+| a peer joins, or starts again | It times 5 to 15 peers of its area, which is that of its last run, or else that of its label or of having none. |
+| a third of those are far | It joins the largest area that is near, or begins one. First it waits for as long as it had fitted, up to 10 minutes, since a line may be queued for a while. |
+| a larger area is near | It joins that. |
+| nothing changes | It times them again after 5 minutes, and then less often, down to once in 30 minutes. |
+| an overload, or a mass outage | It times nobody, and in an outage no group becomes large. |
+
+A `--client-only` peer finds its area in the same way. The log says `this peer is now in area …` at each change. Ranges follow within about a minute.
+
+`bench/regions.py --unlabelled` measures searches among real peers in three areas. With `--continents` they lie on five continents of uneven size, and `--towns` gives each peer a label of its own.

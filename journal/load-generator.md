@@ -65,3 +65,66 @@ an unchanged file to its id, and the catalogue must confirm the very listing.
 Of 46 rewrites of a sample manifest as spreadsheets and people save them, one ordinary form failed: file names with
 decomposed accents, as from a Mac. Names are now compared in composed form. The separator is not guessed from counts:
 it is the one that makes a row of known headings appear, which also skips title rows.
+
+## The generator in 0.7.0
+
+### The images
+
+Synthetic image *n* depends only on `--seed` and *n*, so give every command the same `--images` and `--seed`. It has 300
+descriptors in clusters, of which a third are new every `--images-per-era` images. Eight hot clusters have 5% of the
+postings and 40% of the descriptors of edited and unrelated queries. A fifth of the images repeat a texture.
+With `--sharing 0.15`, 15% of them and of the unrelated queries carry one of two common parts of 50 descriptors. Bare images that share so much are copies by the verdict, so those count as false alarms.
+
+A **copy set** is a folder with a collection and edited copies of its images, light edits in `easy` and heavy ones in `hard`.
+`--copy-set DIR` takes the preload and the copies from its files `collection`, `easy` and `hard`. Each holds the number of images *n* as an int32, then
+*n* int32 descriptor counts, *n* int32 positions of the original in `collection`, and then the descriptors as bytes.
+The part of the collection beyond `--images` supplies the unrelated queries. Images published during a run are synthetic.
+
+| share of searches | query |
+| --- | --- |
+| 25% | matches nothing |
+| 35%, 25% | an easy or a hard copy of a preloaded image, by Zipf popularity (`--zipf`). Synthetic edits are never repeated |
+| 5% | a preloaded image itself |
+| 10% | an image that the run published or removed, as it is or with one descriptor changed. Half of these follow an acknowledgement at once |
+
+A tenth of the publishes try to bring back a removed image. `--hot-change S` moves the hot clusters and the popular
+images every S seconds.
+
+### What is a wrong answer
+
+- An acknowledged image is not top for itself, or for itself with one descriptor changed, in a complete answer.
+- The famous picture is not top for an edit of it, in a complete answer.
+- An image is returned after its removal was acknowledged.
+- An answer contradicts itself: its words do not add up, failed lookups are not marked partial, or another image scores 1.
+- A publish returns another id, a removal miscounts, or the status is neither 200 nor 503 with `Retry-After`.
+
+A search that overlaps a write of the image, or follows one that was not acknowledged, may show either state. With
+`--verify`, the run ends by verifying everything that it published or removed.
+
+### The figures
+
+| figure | meaning |
+| --- | --- |
+| p50, p99, p99.9 | of complete and partial answers, from the time at which the request was due |
+| p99 if only complete answers count (`p99_complete_ms`) | a partial, busy or unanswered request counts as an endless wait. A dash or `null` means over 1% did |
+| recall@1 | the share of answered copies whose original was top. **Hard recall** is that of the hard copies. In the open loop popular images weigh more, so use `load recall` for a real copy set |
+| false alarms | the share of unrelated queries with an `identical` or `copy` result |
+| cost per search, publish or request | all the peers' CPU, datagrams and bytes during the run, idle and background work included, over the answered requests. Run one kind alone for its cost, and all rates at 0 for the idle cost |
+| records read by a search | all that the peers read for searches, over the answered ones. It includes those that a probe's sample dismissed |
+| busiest over mean | CPU and lookups during the run, and postings at its end |
+| generator sent late | if this is not small beside the waits, add `--threads` or give the generator a core. One core sends about 3,500 requests a second |
+
+A peer that died, restarted or joined during the run is left out of the costs, and counted as unmeasured. `--json` also
+has the timeline, and the sum of every metric over the peers.
+
+`bench/crowds.py` times searches among common parts, beside a famous picture, and during takedowns.
+
+### Several machines
+
+Run one `mosaic load`, or **generator**, on each, with the same `--threads` and its own `--shard I/N`. The rates are each generator's own, and
+`--start-at` makes them begin together. `load merge` sums up their reports.
+
+A run saves its report to `--out` every 5 s. On SIGTERM or Ctrl-C it saves it at once, sends no more, waits for the answers
+that are still due, and exits with 1. A report that was saved on the way counts requests in flight as not complete, and has
+no costs and no list of images. Where the generator shares its cores with many peers, `--spread-readings S` spreads each
+reading of their metrics over S seconds.

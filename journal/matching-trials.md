@@ -1,6 +1,6 @@
 # Trials of matching, edit by edit
 
-These are the full tables behind [the manual's summary](../docs/matching.md#measured). They were measured before the verdict for
+These are the full tables behind [the manual's summary](../docs/performance.md#what-a-search-finds). They were measured before the verdict for
 [photographs of works](photographs-of-works.md), whose last section compares today's code with them pair by pair.
 
 ## Edits

@@ -29,7 +29,7 @@ Giving the stamp 0 only in rebuilt ranges would save that round trip. But a sync
 
 ## Checks
 
-The simulator's forks had only publishes and removals, and now have [edits, withdrawals and replacements](../docs/simulator.md#wide-runs). With one storm each, seeds 900001 to 900040 of `--wide texts fork` and 901001 to 901300 of `--wide texts edits abandoning fork backup` all passed.
+The simulator's forks had only publishes and removals, and now have [edits, withdrawals and replacements](simulator.md#wide-runs). With one storm each, seeds 900001 to 900040 of `--wide texts fork` and 901001 to 901300 of `--wide texts edits abandoning fork backup` all passed.
 A first version also required a replacement to end a listing that only the other side had, and found [an open bug](bugs/replacement-misses-the-other-side.md) in 1 of 30 seeds.
 
 ## What remains

@@ -97,3 +97,55 @@ The last keeps small preferences for quick machines effective, and cost no datag
 - Suspended peers hold nothing, so they passed for newcomers, and every team above the mean kept looking for moves to them.
 - Small networks now share a repair's round of offers too, so it includes the holders. Among five peers their answers ended the round before the one newcomer's.
 - Sampling one peer every 10 s, and not 3, saves idle datagrams. A newcomer would then go unnoticed for minutes, so growth by 2% brings a sample of 24.
+
+## The rules in 0.7.0
+
+### Machines and regions
+
+A range's holders are on as many machines as the network has, up to four. That comes before evenness, so a machine with one peer holds every range of a network of four machines.
+They are then spread over [regions](learned-regions.md#the-rules-in-070), which are providers unless they have labels, and over learned areas, as far as that gives none over twice its share.
+
+Votes are spread too, so that a range goes on without any one machine or region: none gets four of the seven while another peer could vote, also during a move. They move without data, within seconds.
+A range takes its members from the 48 peers that follow it on the ring. Where those lack a machine, a region, room or peers that stay up, it looks as far along the ring as it must.
+
+| to outlast the loss of | run |
+| --- | --- |
+| any region | three regions, with a seventh of the peers outside each, and at least four that stay up. The health says if one has the majority of a range's votes. |
+| any machine | three machines or more, with four peers that stay up outside each |
+| a machine that runs all but three peers | those three on a machine each. Ranges then have five voters, and work through two crashes at once instead of three. |
+
+A returning peer whose copy is the only one outside a machine keeps it while it catches up, however old it is. With two machines and no floor, a peer that is short of room erases it first.
+
+If all machines but one are full, publishes are `busy`, while removals and small edits are still saved on two. Make room on one of them, or add a machine.
+
+### When a range moves
+
+A peer's **load** is the bytes that it stores and the reads that it answers, for its `--capacity`. A range moves once a holder has for some seconds been full,
+or had 1.3 times the mean peer's bytes or 1.6 times its reads, if the gain outweighs the copying. One that is too heavy to move whole is split.
+Nothing moves for balance in a mass outage, or for bytes during a bulk load or a large network's [overload](constant-control.md#a-queue-is-no-death).
+A team that finds no move looks again after 10 s, and then less often, down to once in 160 s. A large network moves nothing for an excess of under 1 MiB.
+
+A **hot** range, which alone makes its holders busy, gains up to 28 further holders instead, and loses them when it has cooled.
+`bench/balance.py` measures how even a network is, and how many moves and splits that takes.
+
+### Teams
+
+Two peers that share a range are **neighbours**, and cost each other heartbeats, batches of writes and syncs. A **team** is four peers
+that share all their ranges, so each has three neighbours instead of about twenty. From 96 peers on, ranges move between whole teams, and a lone newcomer waits as a **spare** that holds nothing.
+A smaller network moves single copies, and gives a newcomer ranges within seconds.
+
+| event | what happens |
+| --- | --- |
+| founding | The first peers are dealt into teams, across machines and regions. |
+| a holder is [replaced](fences.md#the-rules-in-070) | Each of its ranges goes to the nearby peer that would then carry least, which is a spare if there is one. |
+| a team lacks a peer, and no spare is near | It [waits](sleepers.md) for that peer. Then its ranges go to other teams, and the three become spares. |
+| many peers join | Four spares form a team, and draw ranges from teams above the mean. After the founding, or a look that found fewer, a few spares draw no further look for 160 s, unless more peers join. |
+| one peer of a team is full, or far busier than the others | It hands over single copies. |
+
+A team's first holder takes every write, and so uses more CPU than the other three. A team carries what its smallest peer can, and a peer with twice the capacity may join several.
+
+### How a new holder fills
+
+It takes pages from all the serving holders at once, and asks for more at a time until they begin to queue. So distance hardly slows it, and searches on the same line hardly wait.
+Each source sends at most 32 MiB a second, within its `--max-upload`. A move for balance uses one source, at a quarter of that rate.
+A holder that has an old copy receives only what it lacks. `bench/distant_fill.py` measures a fill.

@@ -125,6 +125,6 @@ The number of descriptors looked up is at least three quarters of the breadth, i
 | 1,000 | 2,400 | about 320 | about 115 |
 | 25,000 | 60,000 | about 210 | about 186 |
 
-Asking a [team](../docs/placement.md#teams) costs one datagram each way for up to 8 lookups. So a word that several descriptors point to is preferred to one that only
+Asking a [team](one-balancer.md#teams) costs one datagram each way for up to 8 lookups. So a word that several descriptors point to is preferred to one that only
 a single descriptor does. The words chosen settle which descriptors are looked up. In a vocabulary of 133 to 8,192 words, the search then fills its
 datagrams with less likely words that the same teams hold. For what those add, it drops its least promising datagrams.

@@ -1,6 +1,6 @@
 # What a partition costs
 
-The rules are in [docs/routing.md](../docs/routing.md#partitions).
+The rules are [below](#partitions).
 
 ## The problem, and how we knew
 
@@ -61,3 +61,13 @@ Now it waits up to half as long as it has run, and at most 320 ms. Overdue write
 
 A half partition of 120 peers is at the limit: the simulator misses it on some seeds, and real peers have little margin. The first 12 s cost about twice
 the calm, for one epoch in each range that has a quorum, and the third copies.
+
+## The rules in 0.7.0
+
+### Partitions
+
+On the small side of a partition, a holder that hears no majority of a range's voters sends them nothing but heartbeats.
+The large side suspends the holders that it has lost. Once more than four peers, and more than one in fourteen, have gone within 90 s, that is a
+**mass outage**, and silent peers are replaced after 45 to 55 s instead of 15 to 25. So a partition that ends sooner copies
+only the ranges that had fewer than three holders left, and their former holders return together afterwards. No range moves for balance meanwhile. The outage ends 20 s after the peers are back, or else after those 90 s. A peer that denies its death within 5 s does not count, since one on a bad line reports healthy ones.
+[The journal](partitions.md) has the figures.

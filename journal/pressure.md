@@ -1,6 +1,6 @@
 # A late network does less work
 
-The rules are in [docs/routing.md](../docs/routing.md#overload). They replace the thresholds of [the door](door.md).
+The rules are in [a later entry](door-by-age.md#the-rules-in-070). They replace the thresholds of [the door](door.md).
 
 ## The problem, and how we knew
 

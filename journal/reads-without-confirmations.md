@@ -38,7 +38,7 @@ one far round trip, 150 ms, if everything else overlaps it.
 
 ## What we chose
 
-[The manual](../docs/proofs.md) has the rule. Holders answer at once and state when their leases end. Every reply also states the latest that the time can be. Both go by [a keeper's clock](keepers.md).
+[Juries](juries.md) have since replaced this rule. Holders answer at once and state when their leases end. Every reply also states the latest that the time can be. Both go by [a keeper's clock](keepers.md).
 
 We had once rejected shared time, because the asker may be frozen too, and because such time suffers drift and delay. Here the asker's clock is one of at least four, and nobody sets a clock.
 Delay and drift only make a lease's end earlier or the latest time later, so they cost a confirmation and never a right answer.

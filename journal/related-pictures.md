@@ -92,3 +92,17 @@ For 60,000 peers the plans ask 534 teams against 298, and so 1.8 times the datag
 | until the first three have their thumbnails | 45 → 70 | 91 → 426 |
 
 Our distractors have no thumbnails, and the page asks twice for each that is missing. That is the likely cause of the last figure, but we did not show it.
+
+## Figures
+
+A related search makes more lookups, for 8 or 12 hits each, and ranks the images by how well their hits [bear each other out](related-pictures.md). One further round reads their listings.
+For 10 results, that takes up to about 1.6 times an ordinary search's CPU and datagrams among 16 peers, and about twice its datagrams among 60,000.
+
+These are single runs on three or four peers, with `k=100`. The [journal](#data) names the pictures, and an ordinary search's figure is in brackets.
+
+| | 1,005 pictures | with the vocabulary of 60,000 peers | 100,000 pictures |
+| --- | --- | --- | --- |
+| an object from another side: UKBench's score, of 4 | 3.89 (3.14) | 3.86 (3.13) | 3.70 (3.13) |
+| a building: mean average precision | 0.54 (0.16) | 0.46 (0.14) | 0.29 (0.13) |
+| a detail of a 36th, found first | 82% (31%) | 76% (31%) | 63% (31%) |
+| a motif in another picture, found first | 100% (97%) | 99% (98%) | 99% (97%) |

@@ -92,3 +92,36 @@ With a large table the holder stayed, and 2,532 of 2,533 were.
 
 We first spared leavers in networks of any size. The expected failure of [a crawling leave](bugs/leave-crawls-beside-a-second-slow-machine.md) then stopped showing, which looked like a cure.
 But it had shown in only 1 of 40 seeds, so only the draws had changed. A small network's probes cannot fill a real table, and now stay as they were.
+
+## The rules in 0.7.0
+
+### Without UDP over IPv4
+
+A client that gets no answer for a second also tries UDP over IPv6, and then TCP over IPv4, at the relay's port number. It keeps to the first that works, and tries the better ones again twice a minute.
+A peer that would hold copies becomes such a client within about 15 s, says why, and is a holder again once strangers reach it.
+
+Its invite must name a relay that it can reach, and `mosaic invite` names up to three, with their IPv6 addresses. With only IPv6 it needs one of those at every start.
+No proxy is used, and a firewall that lets out only some TCP ports must let out the relay's.
+
+### What it costs a client
+
+Each round of a search takes one more near round trip. At most four searches and eight publishes run at once, and further ones get `busy`.
+The quota carries 4 to 10 searches a second, or 18 publishes. For more, as behind a data centre's router, give `--no-relay`.
+
+A client asks three relays, of different [areas](learned-regions.md#the-rules-in-070) if it can, and takes the first that answers. It gives others that chance again after 10 s, and later every 10 minutes.
+If nothing comes back for half a second, it takes another and sends the unanswered datagrams again. A relay's death so delays searches by under a second.
+
+### What it costs a relay's owner
+
+| | bound |
+| --- | --- |
+| clients | 64, and 8 from one address. Each takes a UDP port, and up to 256 KiB while it is over its quota |
+| traffic | 2 MiB a second out and as much in, of which one client gets half at most. That counts within a `--max-upload` that you give, and otherwise comes on top of the default |
+| an idle client | about four datagrams, or 750 bytes, a second |
+| callers over TCP or IPv6 | 128, and 16 from one address. Those without a key of the network make room first |
+| no client | a listening TCP socket, and a UDP socket at the machine's first public IPv6 address |
+
+Only a member gets a seat, and an expelled one loses it within 30 s. Datagrams pass only between a client and the addresses of the network's listed peers.
+A relay may send them from any UDP port, so its firewall must let the replies in. To serve everybody, it also lets in TCP, and UDP over IPv6, at the peer's port.
+
+`mosaic_relay_clients` and `mosaic_relay_bytes_total` show its use. `mosaic_relay_over_quota_total` and `mosaic_relay_unlisted_total` count the datagrams that it dropped.

@@ -1,6 +1,6 @@
 # A slow holder gives up its lease
 
-[docs/suspension.md](../docs/suspension.md#ending-its-lease) has the rules. This shortens the first seconds of a fault, which [trials](trials.md) had left as they were.
+[A later entry](fences.md#ending-its-lease) has the rules. This shortens the first seconds of a fault, which [trials](trials.md) had left as they were.
 
 ## The problem, and how we knew
 

@@ -1,7 +1,7 @@
 # One account for retries, and one signal of overload
 
 This replaces the door of [overload.md](overload.md) and the budgets of [overload-collapse.md](overload-collapse.md). The rules as they
-stand are in [docs/routing.md](../docs/routing.md#retries). Its signal and door have since been [replaced](door.md), and
+stand are [below](#retries). Its signal and door have since been [replaced](door.md), and
 [partitions](partitions.md) made cheaper.
 
 ## The problem, and how we knew
@@ -16,7 +16,7 @@ even partition cost 4.7 times the calm's processor work.
 
 ## Results
 
-One run each, with seed 1. "Before" is the code of 0.4.0. "After" also has the new [writer](../docs/writes.md) and the suspension of
+One run each, with seed 1. "Before" is the code of 0.4.0. "After" also has the new [writer](write-retries.md#the-rules-in-070) and the suspension of
 slow holders, which were built at the same time, so only the next section separates the causes.
 
 | requests completed a second | peak: before, after | at 3 times: before, after | at 10 times: before, after |
@@ -101,3 +101,20 @@ Each row takes one part out of the finished scheme, at 120 peers unless it is a 
 - A flood of only 8 s among 6 peers keeps 69% of the peak, since its start weighs more.
 - Under overload a tenth of the read messages are hedges, where the old door sent none.
 - Nothing here has been run at 60,000 peers. A peer of the 120 starts about twice as many requests as one of those.
+
+## The rules in 0.7.0
+
+### Retries
+
+A peer has one **retry account**, which pays for every message that it sends only because an earlier one failed: resends, hedges,
+repeated lookups, confirmations and writes, further summonses and rechecks, detours, and questions for routes. First tries are free, and so is following a newer route. When the account is
+empty, the extra message waits. A lookup looks again after 20 ms, and up to 320 ms as its search grows older.
+
+The account has two parts. Each earns 0.1 of a message for each datagram of a reply, and half a message a second.
+
+- The first holds up to 96 messages, and pays for those that will probably get through. Its last 32 are kept for hedges and detours, which go by another peer.
+- The second holds up to 32, and pays for **long shots**, such as resends to a peer that has ignored eight.
+
+If an extra message gets through while nothing queues, the trouble is loss and not overload. That earns 8 ordinary messages and 1 long shot.
+So a lossy line keeps working, while a dead peer or an overload adds only a small share to the traffic.
+If the first try was only late, as on a path that has become longer, the resend or hedge is just paid back.

@@ -242,3 +242,83 @@ Some rules of the starting design have no mutation, because our design has no pl
 | a leaving holder keeps acknowledging for one more period | It gives up its lease and proposes its own drop, so nobody waits. |
 
 The right to found expires in `mosaic peer`, outside the simulator.
+
+## The simulator in 0.7.0
+
+### Long campaigns
+
+```sh
+tests/simulator/campaign/build      # 12 minutes of CPU; installs the LLVM tools that it needs
+build-campaign/bin/mosaic-campaign --seeds 1..100000 --jobs 32
+```
+
+`mosaic-campaign` is the same program at about twice the speed. It is compiled for this processor from a profile, and has
+a simpler allocator. **Checksums stand in for the cipher and for signatures** in it. They have the same lengths and refuse
+a wrong key, signer or byte, but hide nothing. No protocol step differs, so a seed has the same trace in both programs:
+the build script compares 40 of them. Replay a failure with either.
+
+The last large campaign ran 5,000 seeds at `1b68479c`, with 1.4 million acknowledged writes. None lost a write or gave a wrong answer. One failed on clean-up, and one on recovery.
+The journal has [that campaign](long-checks-before-0.6.0.md), [those before 0.5.0](long-checks-after-the-fixes.md#seeds) and [the earlier ones](#after-hubs-trials-the-door-and-resignations).
+
+### A run
+
+A run founds a network and puts it through three **storms**, which are spells of random faults under load. After each it requires a full recovery.
+Users publish, search, get, and remove by id and by name. Pictures and lists are small, so that words split,
+merge and stripe within seconds.
+
+| faults | |
+| --- | --- |
+| network | loss up to 25%, duplication, delay, datagrams up to 12 s late, two-way and one-way partitions, loss of one kind of request only |
+| process | clean stops, crashes, power cuts of one, some or all peers, pauses, clocks 2% off, wrong calendars, joins, `leave`, a changed address, death |
+| disk | torn and dropped unsynced writes, an old copy, an empty folder, a changed byte, a full disk, slow and failed syncs |
+| slowness | one peer or its whole machine has a thin line, loses 20 to 50% of its datagrams or all the large ones, syncs slowly, or stutters |
+
+Some faults wait for an acknowledgement, a handover or a repair, and strike in the middle of it. A storm stays within the
+limits in [guarantees.md](../docs/guarantees.md): at most two peers (one of three) lose their disks' contents, or else at most
+two die. Some runs end with a storm that has no limit on deaths. Answers must then stay right, but nothing need recover.
+If a storm leaves only one machine of three, the run adds another before it requires recovery, since writes [wait for one](../docs/peers.md#machines-and-regions).
+
+| check | when |
+| --- | --- |
+| [promise](../docs/guarantees.md#the-promises) 1: each posting is in three peers' stores | at each acknowledgement |
+| promise 1: a record's holders agree on its filing, and each posting is at every holder of its word | after each recovery |
+| with three machines or more, each posting is on two | at the first acknowledgement of an image, between storms |
+| every range is on as many machines and in as many regions as can be | a minute after the uneven machines have joined |
+| promise 2: the image is top, for itself and for a copy with one descriptor changed | each search |
+| promise 3: no removed listing is shown, and no acknowledged one is missing | each search and `get` |
+| promise 4: the only failure is `busy`, it comes by the deadline, and an answered lookup has its posting | each request |
+| no epoch is decided twice, and no dropped holder's lease ends after its fence | after each decision, and twice a second |
+| every peer that would answer for an image, with an end that has not been told, has its acknowledged writes | at each acknowledgement and each new lease |
+| no holder keeps a posting elsewhere than it is filed, a posting of a removed image, its descriptors, filing or thumbnail, or the list of a retired word | after each recovery |
+| an image is live at all of its holders or at none | after each recovery |
+| of the images that replaced each other under one name, exactly one is live | after each recovery |
+| each publisher's catalogue agrees with its acknowledged writes | after each recovery |
+| progress: healthy peers acknowledge a publish within 5 s, and complete a search | from 10 s into a storm whose only fault is one slow peer or machine. One storm in five is of that kind |
+| recovery: four copies, on two machines if there are three, all voters and no dead one, one vocabulary, no pending work, complete answers | within 5 simulated minutes of each storm |
+
+A network counts as recovered only once no peer is suspended, so no check sees what a suspended holder keeps.
+If the check of every posting is itself the first to read injected damage, that holder must stop answering for the word
+at once. The network must then settle again, and the whole check is repeated.
+
+Random runs do not simulate CPU time, threads, a pause in the middle of a callback, or HTTP.
+A storm's syncs take at most 4 s. Progress is required only during the storms of one slow peer or machine, so
+another fault that merely keeps writes `busy` until its storm ends goes unnoticed. A random run averages five splits, so only
+the fixed sequences of `tests/simulator/scenarios` have a vocabulary so large that a search limits its words.
+
+### Wide runs
+
+`--wide` adds all of these, or those that follow it by name. The first four are requests beside the usual ones. One of the others follows each
+storm's recovery, and must end in another with nothing lost. It combines with `--uneven`.
+
+| name | adds |
+| --- | --- |
+| `edits` | edits that race with a removal or a replacement. An edit succeeds only on a listing, and after each recovery some image of its name has its title |
+| `abandoning` | writes whose client gives up, at times while their peer is paused, and then does the opposite, which must win |
+| `twins` | families of 28 images that differ in one descriptor each, half of them with keypoints. Their single lookups are not checked, since an answer has room for four |
+| `texts` | in `fork` and `backup`: edits of each text, withdrawals, replacements, and publishes without texts. Afterwards each part must be as it was last acknowledged |
+| `leave` | `leave` within 5 s of as many deaths as a range works through. Three voters that are [left of more](../docs/guarantees.md#what-stops-the-service) work through none, so one's death is followed by a `recover`, and counted in the totals |
+| `recover` | `recover` after deaths in a power cut, after the deaths of two holders while a third was behind, or after the loss of the large machine |
+| `fork` | `recover` while one range's holders work on behind a partition. Both sides publish and remove the same images, also across the healing. Shut-out peers rejoin, and power cuts interrupt the hand-ins. Answers are checked again once the network has settled. Until then the epochs and leases of rebuilt ranges are not, and afterwards some [leftover postings](../docs/known-issues.md#leftovers-and-exceeded-bounds) are excused |
+| `freeze` | any number of machines, or a region, frozen with their clocks, often in a handover or a search. The others remove and publish meanwhile, and the thawed peers search before they hear of it. For 3 s only their answers are checked, and not their leases |
+| `backup` | a backup and its restore, both under load |
+| `foreign_folder`, `lone_recover`, `restore` | a peer that starts on a folder of another founding, after a `recover` of its own, or from the past that was given up when the other folders were put back. It must be told why it cannot join |

@@ -89,3 +89,103 @@ lookups took a little over 20%.
 - Thousands of short lists cost 8 to 13 µs a posting and over 200 bytes, since each posting meets a cold list.
 - One damaged row discards its whole segment, up to 2 million postings, and a damaged tree its whole list. Repair brings
   them back, but salvaging the intact rows would survive damage at all holders at once.
+
+## The rules in 0.7.0
+
+### What it takes
+
+| | |
+| --- | --- |
+| disk | 49 kB for each copy of a photograph, without its thumbnail: 300 postings of 115 bytes, and a record of 15 kB. A record takes up to 21 kB if its codes are no picture's, and so [pack](../docs/formats/codes.md) less well, or if 0.6.0 or earlier published it |
+| private memory | 2.5 bytes a posting at rest, and up to 22 MiB more under heavy writes; about 50 MiB more with lists of many millions |
+| page cache | searches are quick while 21 bytes a posting stay cached, and quickest with 112 bytes. A lookup among 400 million images takes about 110 µs more with 21 bytes [than with 112](figures-of-0.5.0.md#large-collections). Bulk loads need 3 bytes |
+| files | one for each 32 MiB of records, up to about 60 smaller ones, and a few for each long list. They are mapped, and only a few dozen are open |
+| room for merging | up to 235 MB, the largest segment, or a 64th of the [limit](#a-full-disk) |
+
+`bench/store/whole_peer.py COPY_SET` measures one process with a full-size share of everything. `bench/store/copy_cost.py FEATURES` measured the disk with 5,000 photographs. The other figures are from version 0.5.0 or shortly before it.
+
+### How much a lookup scans
+
+A lookup compares 16-byte signatures in the [cells](#merging-and-training) nearest to its code, and reads the best few postings whole. Cells shrink as a collection
+grows, while an edit moves a code as far as ever. So from about 3 million images on, the number scanned grows with the square root of the images: from 1,200 to about
+17,000 among 400 million. A holder judges the images by the list's length times the number of words.
+
+### Merging and training
+
+A list is a few sorted **segments**, divided into **cells** by a tree of centres that is trained on the list. Fewer
+segments and a fresher tree make lookups quicker, and cost rewriting, so the store follows what it is asked to do.
+
+| the peer has | segments merge when the result is | a tree is trained again when its list has grown |
+| --- | --- | --- |
+| writes, and no lookup for 5 minutes | 16 times the largest | 16-fold |
+| more postings written than lookups | 6 times | 4-fold |
+| more lookups, or no writes | 1.5 times | 2-fold |
+
+So a bulk load is followed by some tidying, which takes a tenth to a quarter as much CPU as the load did. Until that ends, lookups compare
+about three times as many postings.
+
+The store may be far larger than memory. A lookup reads only the pages that it needs, many at a time and on another thread.
+Searches wait for them, so keep the folder on an SSD. After a reboot, searches are slower until the pages that they use are cached again.
+
+### A full disk
+
+The limit is `--max-disk`, or less if the store would otherwise leave under 256 MiB of the disk free.
+
+| share of the limit used | the peer |
+| --- | --- |
+| 75% | reports no room, so its ranges move to other peers. What a checkpoint or merge holds twice does not count here |
+| 87.5% | refuses postings, and values above 1 KiB other than listings, so publishes to its ranges are `busy` until they have moved. It merges only to give space back, the emptiest files first |
+| 90.6% | up to here it still takes what other holders have stored, in a range that has no holder to spare. So it can serve again after a restart |
+| any | still saves votes, removals, small entries, and listings without their images, since backing out renews those |
+
+A write to a record is taken whole or not at all: if one of its values is refused, so are its small entries.
+
+In such a range the first holder keeps count of the others' room, and refuses a publish that one of them could not take before anybody has stored it.
+
+A split needs room for a second copy of its list. So a peer begins one only if it has twice the room that its own share of the copy would take, or if all
+peers together have room for three copies, counting half the room of the list's holders.
+
+The rest of the limit is for checkpoints and merges. Above 90.6% they take turns, since a merge beside a checkpoint frees nothing until that ends. Under a limit of 512 MiB the logs are shorter, a 128th of it, so writes cost more.
+
+If a write or a sync fails, the peer acknowledges nothing until it has saved its recent data again from memory. It
+retries by itself, at most 8 s apart.
+
+### A stalled disk
+
+Helper threads create, write and remove the files, so a peer whose disk stalls goes on answering searches and heartbeats.
+Writes to its ranges wait for about 5 s, until it is [suspended](fences.md#the-rules-in-070). Once a change has waited for 5 s, or 4 MiB are
+waiting, and the disk has not caught up half a second later, the peer also falls silent to the others, and its health says that it is cut off. It still answers searches,
+from the other holders, but its writes are `busy`. Slow syncs alone never silence it.
+
+The peer's own thread still waits to read a record that is not cached, to read postings if it has one core or the disk is behind, to note that it has left, and to write a line to standard error. Send that to a
+pipe or to another disk if stalls are common.
+
+### Giving space back
+
+A removed image's postings stop being found at once. Their space returns when a third of a segment is dead, or an eighth
+on a peer that is not busy with writes. A file of records is rewritten when a fifth of it is dead. Each removed posting
+leaves a tombstone of 26 bytes, or 46 while the posting is still there, which goes at the first merge after a day's running. Until a file is rewritten, removed data can
+still be read from it: removal is not secure erasure.
+
+### Damage
+
+Everything that a read returns is checked against a checksum, whether it is for a search, a merge or another holder. The peer
+discards the damaged entry or posting, logs a warning, stops answering for that range and fetches what it lacks from the other
+holders. It needs no operator. To replace a disk, start the peer with an empty folder.
+
+Comparing copies reads no entries where they agree, so damage that nobody reads is left to the **scrub**. That reads every file at 8 MB/s, every 12 to 36 hours, and a minute after
+any other damage has shown. It keeps its place across restarts, and time during which the peer is off counts too. Until it has passed, a damaged entry counts as a copy, but is never returned.
+
+The other postings of a damaged segment are kept. They pass through memory, about 130 bytes each, and the peer waits while it reads them.
+A damaged tree of cells costs no posting. Until its list has been trained and merged again, which a full store does not do, each of its postings takes 20 bytes of memory and every lookup scans them all.
+Only damage to a segment's last 92 bytes, or to the directory of a file of records, costs that whole segment, or that file of up to 32 MiB.
+
+A file that the peer cannot open or map is neither missing nor damaged. The peer then refuses to start, names the file and the
+cause, and leaves its data alone. After a start by another user, such as root, give the folder back with `chown -R`.
+
+A part of a file that gives read errors for a second, while other parts can be read, is damaged too. So is the end of a file that is cut
+short while the peer runs. If nothing of a file can be read, or a part of a large `vocabulary` cannot, the process ends with SIGBUS and a message that names the file, and leaves it
+alone. The network treats that as a crash.
+
+If a file that the peer uses is deleted, or the whole folder, the peer stops within about 6 s and says so. It acknowledges no write to a
+deleted log.

@@ -3,7 +3,7 @@
 One capped machine of 40 took acknowledged publishes from 100% to 0.7%, and no test had noticed. The simulator had no bandwidth,
 its seeds had at most 16 peers, and both it and the promise check asked for progress only after a fault had ended. The first step
 of the cure was to make the failure cheap to repeat. This page has the tools' design, and what they measured of `354bacc`, which is
-0.4.0 with its folders renamed. [docs/simulator.md](../docs/simulator.md#slow-peers-overload-and-partitions) defines the rows.
+0.4.0 with its folders renamed. [The last section](#slow-peers-overload-and-partitions) defines the rows.
 
 ## Choices
 
@@ -181,3 +181,63 @@ half of the test's 200 s. The row takes that for growing copying. Over the full 
 - **A refusal was charged two datagrams' work.** At ten times capacity that alone took about 30% of the processors, so no design could have reached 80%.
   Refusals are now free, and only real peers show what they cost.
 - **A p99 near its limit passes by chance.** `stutter_75` on 12 peers gave 1.35 to 1.58 over four seeds. Try several before trusting a row.
+
+## The rows in 0.7.0
+
+### Slow peers, overload and partitions
+
+`mosaic-stress` puts a network through one fault under steady load, and prints each figure beside its limit. Each named fault is a **row**, and takes about
+4 s on 12 peers, 15 s on 120 and two minutes on 480. `make test` runs a selection on one seed each, as `stress_tests`, and [other seeds can fail](bugs/stress-rows-passed-by-their-seed.md). `--timeline` prints each second's service, pressure and datagrams by method.
+
+```sh
+ninja -C build mosaic-stress
+build/bin/mosaic-stress loss_50 stutter_90 --peers 120 --share 0.05
+build/bin/mosaic-stress collapse --peers 480 --machines 12
+```
+
+A slow fault strikes one peer, or a `--share` of them, or with `--whole-machines` that many machines. It lasts 40 s, and only the
+healthy peers count. They must acknowledge 99.9% of publishes within 5 s, and complete 99.9% of searches. Their search p99 must
+stay within 1.5 times that of the calm before, and their datagrams within 1.2 times. Publishes of the first 10 s are excused,
+unless the victims stutter. **Full service** below means those two shares of 99.9%.
+
+| slow row | each victim |
+| --- | --- |
+| `calm` | has no fault |
+| `capped`, `collapse` | gets three quarters of the line that it used when calm. `collapse` caps a whole machine |
+| `thin_uplink` | can send a quarter of what it did |
+| `loss_20`, `loss_50` | loses that percentage of its datagrams, each way |
+| `mtu_1280`, `mtu_600` | loses every larger packet |
+| `slow_disk` | takes 0.75 to 1.5 s to sync. A machine's drive manages a quarter of its calm syncs |
+| `stutter_10`, `stutter_75`, `stutter_90` | is stopped for 0.3 s of every 3, 1.5 of every 2, or 4.5 of every 5 |
+| `recurring_` and one of those | has that fault for 3 to 25 s at a time, for 10 minutes. Repair traffic, unfinished records and the writes kept in memory must not grow |
+
+| other row | fault | limits |
+| --- | --- | --- |
+| `overload_3`, `overload_10` | 15 s of 3 or 10 times the most requests a second that the network completed under a rising load | it still completes 80% of that peak, and from the fourth second 95% of the searches that it admits |
+| `line_overload_3`, `line_overload_10` | the same, where the machines' lines fill before their processors | the same |
+| `short_buffers_3` | the same, on lines that queue for 40 ms at most | the same |
+| `starved_2`, `starved_10` | the same, on 16 machines that bear only so many datagrams, some half as many as others | the same |
+| `publish_flood` | 20 s of ten times the most publishes that the network completed. Run it on 360 peers or more, which use hubs | 80% of that peak, and no holder is suspended |
+| `overloaded_` and a slow row | the fault begins during 25 s of 3 times that peak, and outlasts them | the victim is suspended within 10 s |
+| `one_full_machine` | one machine has only twice the line and the processor that it used when calm | full service, at its own peers too |
+| `partition_tenth`, `partition_half` | that share of the machines is cut off for 40 s | a third more processor work than when calm |
+| `audited_partition` | a tenth of the machines is cut off for 25 s, and its peers audit an image each second | every audit ends by its deadline, none is `busy` 30 s after the heal, and every range has four copies after 60 s |
+| `two_machines_lost` | they die for good | over the next minute, full service and twice the calm search p99. Then no peer has twice the mean's reads or bytes |
+| `lost_and_capped` | two machines die for good, and a third's line is capped at the same moment | a publish p99 of 5 s from the start, full service once the line is noticed, and twice the calm search p99. After a minute every lost copy is replaced, and no peer has twice the mean's bytes |
+| `sleepers` | four of seven peers stop, 5 s apart | full service at the other three from 5 s after the last |
+
+After overload or a partition, service must be back within 5 s, and calm traffic within 30 s. In every row a complete search must
+have its image on top, the only failure is `busy`, and one posting of each acknowledged publish must be in three stores.
+
+The peers share 12 machines, 20 ms of round trip apart. Each machine has a line with a queue of 500 ms each way, a drive, and a
+processor that sends or receives 36,000 datagrams a second. That is the only work that takes time, so a refusal is free.
+A peer's whole memory is not measured. The vocabulary is frozen at about 5 words a peer, and at least 256. Every 60 peers get 5 searches and 2
+publishes of 300 descriptors a second, and a small network 20 and 4.
+
+`bench/slow_peers.py` runs most of these rows on real peers, with `mosaic load` checking every answer. It needs root. For a slow
+fault, 30 s of calm and 30 s of the fault take turns four times, with other victims each time, so a row takes five minutes. On a shared machine,
+run it under `chrt -r 1`, or other work will set the p99. `MOSAIC_PROGRAM` names another version to measure.
+
+```sh
+PYTHONPATH=scripts:tests python3 bench/slow_peers.py --peers 12 capped loss_50 partition_half
+```

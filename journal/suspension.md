@@ -1,6 +1,6 @@
 # Stop waiting for a slow holder
 
-[docs/suspension.md](../docs/suspension.md) has the rules. Figures are from [`mosaic-stress`](stress-trials.md), one run of seed 1 each,
+[A later entry](fences.md#the-rules-in-070) has the rules. Figures are from [`mosaic-stress`](stress-trials.md), one run of seed 1 each,
 unless they say otherwise. The [writer](write-retries.md) and the transport were rebuilt at the same time, so only the table of parts isolates this work.
 How a holder comes back has [changed since](trials.md).
 

@@ -1,6 +1,6 @@
 # A trial that nobody waits for
 
-[docs/suspension.md](../docs/suspension.md#coming-back) has the rules. This follows [the first design](suspension.md), and replaces its way of coming back.
+[A later entry](fences.md#coming-back) has the rules. This follows [the first design](suspension.md), and replaces its way of coming back.
 
 ## The problem, and how we knew
 
@@ -20,7 +20,7 @@ missed just then, over the same thin line. `mosaic-stress collapse --seconds 110
 ## What each part gains
 
 The publish p99 of each 10 s after the first, in seconds, with one machine at three quarters of its need. One run each, of seed 1. The rows of 360 peers have 9 machines, and
-[hubs](../docs/writes.md#hubs), so compare only rows of one size.
+[hubs](hubs.md#hubs), so compare only rows of one size.
 
 | peers | design | calm | each 10 s | epochs |
 | --- | --- | --- | --- | --- |

@@ -9,7 +9,7 @@ A second borrowing asks what [juries](juries.md) would add: do the same peers ca
 
 ## Method
 
-24 virtual machines of eight cores ran 250 peers each, with an MTU of 1,500 and no added delay, by the [trial](../docs/load.md#a-trial-on-many-machines) `floor,found,preload,idle,sudden,overload,check,stop`.
+24 virtual machines of eight cores ran 250 peers each, with an MTU of 1,500 and no added delay, by the [trial](unattended-trial.md#a-trial-on-many-machines) `floor,found,preload,idle,sudden,overload,check,stop`.
 The whole share is 500 searches and 200 publishes a second. Each spell began as a step, lasted 20 s and counts from its first second. Each borrowing cost about 24 core-hours.
 The first ran 97ac25cc with three region labels. The second ran the first build of the juries on top of cb8b4e31, with none. [Both summaries](experiments/twenty_four_machines) are whole.
 

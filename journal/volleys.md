@@ -80,3 +80,27 @@ from 1.36 to 1.07 in two runs, for about 0.1 more records. On loopback the wait 
 - An asker spends about 5 ms of CPU on a search of 77 messages. A third is walking the large vocabulary, mostly cache misses.
 - That vocabulary makes a search about 176 lookups. At full size nearly each is a message, and all pass the asker's one network queue.
 - The sync threads take 16% of the peers' CPU. A log that is written in advance would need no journal commit for each sync.
+
+## The rules in 0.7.0
+
+### Choosing a holder
+
+A lookup goes to the asking peer itself if that is a holder. Otherwise it goes to one of the quickest holders, chosen so that a
+search needs few messages. Distance is learned for each [area](learned-regions.md#the-rules-in-070).
+From 96 peers on, a hot range's reads go to one of its quickest holders at random, and a peer that stands in at a second team is not preferred for that.
+
+A late lookup is **hedged**: sent to another holder as well, and so on through all holders. Sixteen or more messages that leave
+together for one region are a **volley**. The **usual time** below is that within which 97% of a region's answers come.
+
+| an answer to | is late |
+| --- | --- |
+| a message outside a volley | after the usual time, or three times that if a part of it or of its reply has got through. With one or two reads that follow a volley, 1 ms after the time in which seven eighths of that were answered, or a quarter more than its median |
+| the last eighth of a volley | 1 ms after the other replies, or later if those came slowly. The wait is somewhat longer if a quarter is unanswered |
+| a volley of which more is unanswered | once no reply at all has come for the usual time, or 40 ms later if the asker's own machine may have stalled |
+
+When only the last eighth is late, the search reads its likeliest records meanwhile. Once a read is answered, nothing that its other tries have lost is asked for again. A hedge does not count as demand for its word or range.
+
+A holder that was late, said `busy` or lacked a lease is avoided for 20 ms, and four times longer after each further miss, up to 5 s.
+If over a quarter of a machine's replies come in the last eighth of their volleys, its peers are picked less often, down to one read in fifty.
+If two holders decline a lookup, or none is left, the lookup goes to one
+holder at a time, at gaps that grow from 5 to 480 ms. A search stops waiting for a range once each of its holders is gone, or has had no lease for 3 s.

@@ -4,7 +4,7 @@
 
 Both passed at 9d7d5af, with a hundred bugs present. Their machines were even and near, nobody edited, gave up or ran `recover`, no
 image had a crowd of twins, and every folder had the same past. A model added those, behind `--wide` in
-[the promise check](../tests/promises/README.md#the-wide-check) and in [the simulator](../docs/simulator.md#wide-runs).
+[the promise check](../tests/promises/README.md#the-wide-check) and in [the simulator](simulator.md#wide-runs).
 
 ## Choices
 

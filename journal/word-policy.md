@@ -75,3 +75,59 @@ and the first may see none of the traffic.
 
 That misses the 19 MiB of the design; 17.4 MiB are centres. The design also dropped the centres of splits that have
 merged again. We do not, since gossip reconciles by comparing bytes, and a split that came and went costs about 1 KB.
+
+## The rules in 0.7.0
+
+### When words retire
+
+A word has two **limits**, on its postings and on its lookups. Each is a share of what the mean peer stores or answers. So the number of words follows
+the number of peers, however many images there are: a few for each peer, or about two for each [team](one-balancer.md#teams) in a large network.
+More would cost [recall](calling-the-roll.md#how-much-a-search-asks), because an edit can push a descriptor across a border.
+
+| rule | when | a posting goes to |
+| --- | --- | --- |
+| split for length | the list reaches the limit, or is a large part of an overfull team's postings | the nearest of several centres, trained on the list |
+| split for traffic | lookups stay over the limit, and the holders are far busier than the mean peer | the nearest of 8 to 64 centres, trained on the lookups |
+| set apart | the list reaches the limit, and is nearly all one code | one of two words: for the codes close to that one, and for all others |
+| stripe | the same, in a word that has already been set apart | one of several **stripes**, chosen by its image |
+| merge | a word's successors have together stayed well below both limits | one word, their **pool** |
+| border merge | the list reaches the limit, and much of it lies along the border with one neighbour | a successor of the two words, which split together |
+
+- In a large network, every split is news for many. From 500 peers on, holders with under 200 lookups a second therefore split no word and move no range for traffic, however far they are above the mean. That rate falls with the square of the size: to 8 a second among 100 peers.
+- The busier the holders, the sooner a word splits: within a second if it swamps them. Merges can wait, and among 60,000 peers take half an hour.
+- No split helps if most lookups are for one code. The word's range then gains holders instead.
+- A lookup in a striped word asks every stripe, so a search [prunes](../docs/searching.md#partial-answers) such words where it can.
+- Nothing splits during a [mass outage](partitions.md#partitions), when loads mislead and repairs need the lines. Only a fixed `--split-at` still applies.
+
+| peer option | effect |
+| --- | --- |
+| `--split-at POSTINGS` | fixes the length limit |
+| `--no-adapt` | splits no word for traffic, and [moves no range](one-balancer.md#the-rules-in-070) for its load |
+| `--no-border-merges` | keeps old borders |
+| `--freeze-vocabulary` | starts no handover, but finishes those under way |
+| `--handover-rate POSTINGS` | what one peer copies a second; 400,000 by default |
+
+Give all peers the same options. Differing ones are safe, but one peer may undo what another did.
+
+### Seeding a network
+
+From one word, the first publishes all go to four peers. A large network can instead start with another's vocabulary:
+
+```sh
+mosaic words --peer http://old-peer:7101 --export seed.words
+mosaic words --peer http://new-peer:7101 --import seed.words
+```
+
+Without another network, `mosaic load seed seed.words --copy-set DIR --images N --for-peers PEERS` trains one on a
+[collection](../docs/testing.md#clusters-and-load). It also spreads the words evenly over that many peers' teams, which spares a new network most of its moves.
+
+Each imported plan goes through an ordinary handover, so importing is safe at any time. A word that already has a plan
+keeps it, so import before the first word splits. A file whose plans would lead from a word back to itself is refused.
+Imported words split like any other, but never merge for being empty.
+
+### Limits
+
+- Retirements are never forgotten. Each takes about 100 bytes of a peer's memory, and a split 500 more of its `vocabulary` file.
+- A lookup in a word that is being handed over takes two rounds. So does one in a retired word, until the asking peer has the news.
+- A word that has split for traffic stays split while it is still much asked, or while the whole network is nearly idle.
+- Only siblings merge, and not those that a border merge has joined to a neighbour. So a vocabulary of many short words stays that way, and its searches need more breadth, such as `max_words=200`.

@@ -15,7 +15,7 @@ for routes as well. And an empty reply meant "saved".
 
 ## What we chose
 
-[The manual](../docs/writes.md) describes it. Callers write once, with no deadline if nobody waits, and one queue for each first
+[The last section](#the-rules-in-070) describes it. Callers write once, with no deadline if nobody waits, and one queue for each first
 holder retries what is unsaved. One inquiry replaces the two questions and the search.
 
 | choice | why |
@@ -96,3 +96,43 @@ These are of the first version of the queues, before versions became writes. The
   could go on with its unsaved parcels after answering `busy`.
 - A range that is lost for good leaves records stuck for good. Their first holders [used to refuse](bugs/K17-lost-range-stops-unrelated-publishes.md) even publishes that did not need it.
 - A write of postings to a word whose plan is undecided backs off, but is not paid from the account.
+
+## The rules in 0.7.0
+
+### One layer retries
+
+Publishes, removals, handovers and clean-up all hand their entries to the same writer, once, so retries cannot multiply. It sends again only
+what is unsaved. A client's write ends with `busy` at its deadline. A **background** write, such as a handover's, ends only when it is saved or its peer no longer leads the range that it works for.
+
+Parcels for one holder wait in one queue and travel together. After a failure the queue pauses, ever longer, so a thousand failed writes cause no more tries than one.
+The [retry account](retries-and-overload.md#retries) pays for each try, and gets back the cost of those that succeed.
+
+A lost reply makes a write arrive twice, and the second copy could be refused for an edit that built on the first. So a first holder remembers for two minutes up to 65,536 writes that were bound to its epoch. It passes a repeat on to the other holders without judging it.
+
+### An overdue parcel
+
+If a first holder is late, the writer sends an **inquiry** to the range's other holders, one each half second. Whoever is asked holds an [inquest](fences.md#who-is-late), and gives one of two answers as soon as it is true:
+
+- **Another peer leads now.** The writer sends the parcel there. So a write waits only for the new epoch, and not for gossip.
+- **I can reach the first holder.** Then the writer's own path is broken, and its writes take a **detour** through the holder that said so, until that path answers.
+
+A first holder does the same when it cannot hear one of the others. Nobody is dropped for a broken path, and a peer that
+reaches none of a range's holders answers `busy`. A congested peer takes no detour.
+
+### Overruled publishes
+
+Holders that `mosaic recover` has [overruled](../docs/formats/hand-in.md) take records until they hear of it. The postings of such a publish would lose to the
+rebuilt range's tombstones. So a word's first holder refuses them, and the publish is `busy` at once. Background writes pass, since handovers and repairs rightly carry old versions.
+
+### Unfinished publishes
+
+A publish that is answered `busy` may have saved its record and not all its postings. After 20 s the record's first
+holder finishes it in the background. It cleans up after removals in the same way, from a second after each.
+
+Clean-ups begin in batches of eight, with a gap that doubles while searches queue. The gap is at most 0.1 s for each peer of the network, and at most a minute, so no overload stops them.
+Once a publisher has a few hundred waiting, the answers to its further removals are held back by up to 3 s. The removals themselves take effect at once, and other publishers do not wait.
+
+While several of those records are **stuck**, that holder refuses new publishes with `busy`, and they store nothing. That bounds the work that an outage leaves behind. Removals still pass,
+and publishes resume within about 10 s of the outage's end. After 45 s it also lets through any publish that can first save a small write in each range that it needs. So a range that is lost for good stops only the publishes that need it.
+
+The journal has the measurements of [hubs](hubs.md) and [retries](write-retries.md).

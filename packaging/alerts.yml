@@ -1,4 +1,4 @@
-# Prometheus rules for peers that are scraped as the job "mosaic". monitoring.md says what to do about each.
+# Prometheus rules for peers that are scraped as the job "mosaic". `mosaic status` says what to do about each.
 groups:
   - name: mosaic
     rules:

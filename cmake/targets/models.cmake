@@ -1,4 +1,4 @@
-# Each model holds, and fails without any one of its rules. Larger sizes: docs/guarantees.md.
+# Each model holds, and fails without any one of its rules. Larger sizes: docs/testing.md.
 function(add_model_test name)
   add_test(NAME model_${name} COMMAND ${CMAKE_SOURCE_DIR}/tests/models/check ${ARGN})
 endfunction()

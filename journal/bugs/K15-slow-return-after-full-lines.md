@@ -11,7 +11,7 @@
 - **Among 12 peers the limit on running searches saw too little.** Since lookups are confirmed, a search has more round trips. Searches took 1.5 to 1.9 s at a congestion of 20 to 130 ms, and many missed their deadline.
 
 **Fix.** After long queues, a peer that gets a flood of a few searches a second leaves gaps between them. Publishes wait from two running searches more than usual, not five. Beside congestion, the
-limit on running searches counts how much slower they have become. [Routing](../../docs/routing.md#overload) has the rules.
+limit on running searches counts how much slower they have become. [A later entry](../door-by-age.md#the-rules-in-070) has the rules.
 
 **That only reduced it.** Other changes came in meanwhile, so only the figures of one row can be compared.
 

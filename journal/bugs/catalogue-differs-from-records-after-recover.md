@@ -3,7 +3,7 @@
 **Found by** the testers of the operator's tools and of the recoveries' fixes, which are models.
 
 **How it shows.** An image whose record was lost stays listed. One that came back from an old copy is missing from the catalogue if that has kept its removal, or is listed with texts that its record has lost.
-The [manual](../../docs/running-a-peer.md) says what to do about each. A removal or a replacement by name reaches all of them.
+The [manual](../../docs/recovery.md) says what to do about each. A removal or a replacement by name reaches all of them.
 
 **Cause.** A recovery sets the record's range back, and leaves the catalogue's alone.
 

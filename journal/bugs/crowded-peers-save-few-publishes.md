@@ -29,7 +29,7 @@ Each core ran 150 peers, without region labels. Each block is one run, with spel
 - **With a core for the generator, nothing collapsed at this size.** Every request was complete or `busy`. The slowest complete search took 1.2 s, and the slowest saved publish 3.4 s. The generator does not time refusals.
 - **Publishes get little.** At four times the share, about 80 searches and 6 publishes a second got through. The door refused all but 9 of the 5,393 `busy` publishes,
   since `Pressure::on_publishes` is at least twice the pressure on searches. So a quarter of the searches means at most a sixteenth of the publishes. Some were still refused for about 5 s after the load fell.
-- **Confirmed lookups bring the overload at under half the load.** Without region labels, lookups are now [confirmed](../../docs/proofs.md). That was about 680 datagrams a search, beside 240 of reads, and 55 to 65% of all datagrams.
+- **Confirmed lookups bring the overload at under half the load.** Without region labels, lookups are now [confirmed](../juries.md). That was about 680 datagrams a search, beside 240 of reads, and 55 to 65% of all datagrams.
   The number hardly grows under overload, so it is a cost and no feedback. Resends and hedges were under 1%. We did not run ffe5ac53 with region labels, so other changes may have a part.
 
 ## A network that 0.5.0 carried

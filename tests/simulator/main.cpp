@@ -1,4 +1,4 @@
-// mosaic-simulate: runs seeds of the whole-system simulator. docs/simulator.md explains it.
+// mosaic-simulate: runs seeds of the whole-system simulator. docs/testing.md explains it.
 #include <fmt/format.h>
 #include <sys/mman.h>
 #include <sys/resource.h>

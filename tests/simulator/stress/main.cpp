@@ -1,4 +1,4 @@
-// mosaic-stress: runs simulated networks through slow peers, overload and partitions. docs/simulator.md explains it.
+// mosaic-stress: runs simulated networks through slow peers, overload and partitions. See journal/stress-trials.md.
 #include <CLI/CLI.hpp>
 
 #include "tests/simulator/stress/rows.h"

@@ -1,4 +1,4 @@
-// The faults that a network must take in its stride, each with its limits. docs/simulator.md lists them.
+// The faults that a network must take in its stride, each with its limits. journal/stress-trials.md lists them.
 #pragma once
 
 #include "tests/simulator/stress/report.h"
