@@ -235,7 +235,7 @@ It also copies the range, among teams only after 12 s, or longer in an overload.
 
 A silent voter loses its vote after about 20 s, and two lose theirs after 5 s. An outage puts off only the copying, since a vote is cheap to move and more deaths may follow.
 But silent voters stay for 45 s if [one region](one-balancer.md#machines-and-regions) would otherwise get the majority, or if only three voters would be left.
-Those three decide only all together, so if one of them dies too, it takes a new peer at its address, or [a rebuild](../docs/recovery.md#rebuilding-lost-ranges).
+Those three decide only all together, so if one of them dies too, it takes a new peer at its address, or [a rebuild](../docs/recovery.md#when-a-range-has-lost-its-quorum).
 
 ### Coming back
 

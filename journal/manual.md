@@ -40,3 +40,25 @@ A model then followed the manual as a fresh reader, and needed nothing else. It 
 
 Some keep two, because commands, messages or formats that are released use both: a range's *copy* and the verdict `copy`, a folder's *sync* and a disk's, and a ring's *key* and a publisher's.
 *Note*, *manifest* and *trial* have a second meaning in the formats alone.
+
+## The second try, for 0.7.0
+
+The first try was left out, and the manual grew on. Without the formats, `docs` had 53,300 words in 31 pages, the README 1,900 and the changelog 12,900. Much of it could be read only by someone who knew its private words.
+
+| what | options | chosen |
+| --- | --- | --- |
+| thresholds and special cases of the peers | Keep them in the manual, where each change of a constant makes a page wrong. Put them in headers, which rebuilds everything. Delete them. | They end the entry that gives their reasons, [dated by the version](README.md#the-rules-as-built). |
+| options and fields | Repeat them in tables. | `--help` and the OpenAPI file are the reference. The latter gained what only the manual had said. |
+| the further promises | Shorten them, or give them a page of their own. | They stay nearly word for word, below a line at which a newcomer may stop. Every cut would have dropped an exception. |
+| known issues | Group them by cause. | One line each, with its remedy. Limits of the design went to the page of their subject, and missed targets to the figures. |
+
+The README, the changelog and those pages now have under 20,000 words together. The reading time of 20 minutes is an estimate, from 3,500 words with the README. No person was timed.
+
+**What following it showed.** A model gave the pages' commands to real peers on loopback. The service, the container and routers were not tried.
+
+- The health names a section of the manual by its title, which the rewrite had changed.
+- A manifest without a file's row makes `--delete` remove that listing, which the tutorial did not say.
+- A picture that is removed and published again has lost its texts.
+- Among five pictures, an unrelated one had a related score of 0.1, which the manual called nearly free of chance.
+
+The old pages also said that this version had run as 6,000 peers at most, and spoke of a "far clock" that the juries had replaced.
