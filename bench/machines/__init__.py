@@ -1,1 +1,1 @@
-"""An unattended trial of the full load on a list of machines. docs/load.md describes it."""
+"""An unattended trial of the full load on a list of machines. journal/unattended-trial.md describes it."""

@@ -1,4 +1,4 @@
-// The inverted index as search/ sees it. docs/vocabulary.md explains how it changes.
+// The inverted index as search/ sees it. journal/handover.md explains how it changes.
 #pragma once
 
 #include <memory>

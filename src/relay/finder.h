@@ -10,7 +10,7 @@
 namespace mosaic::relay {
 
 // Keeps a client seated at a near relay for as long as it needs one. If none is to be had, it sends directly.
-// docs/relays.md, journal/relays.md
+// journal/relays.md
 class Finder {
  public:
   // A client that can call no more peers than this opens too few flows to harm a router.

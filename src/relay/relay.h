@@ -13,7 +13,7 @@ namespace mosaic::relay {
 
 // Passes clients' datagrams to listed peers, and their replies back. Each client has a seat, with a port of its own, so
 // the others see it as they would behind any router. Without clients it sets no timer and sends nothing.
-// docs/relays.md, journal/relays.md
+// journal/relays.md
 class Relay {
  public:
   static constexpr size_t kSeats = 64;

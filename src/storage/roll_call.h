@@ -1,4 +1,4 @@
-// A roll call lists every image that has a posting near a code, however many do. See docs/searching.md.
+// A roll call lists every image that has a posting near a code, however many do.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,4 @@
-// A real peer's part in relaying, if it has one. docs/relays.md
+// A real peer's part in relaying, if it has one. journal/relays.md
 #pragma once
 
 #include <memory>

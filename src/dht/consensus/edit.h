@@ -1,5 +1,5 @@
 // The changes that a late holder causes. Each is a pure function of the configuration, so one small message proposes or
-// announces it for all of a team's ranges. None changes the voters. See docs/suspension.md.
+// announces it for all of a team's ranges. None changes the voters. See journal/fences.md.
 #pragma once
 
 #include <optional>

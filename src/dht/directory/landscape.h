@@ -1,4 +1,4 @@
-// Which machines, regions and areas a network has, and what that asks of a range. See docs/regions.md.
+// Which machines, regions and areas a network has, and what that asks of a range. See docs/peers.md.
 #pragma once
 
 #include <algorithm>

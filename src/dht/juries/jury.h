@@ -1,6 +1,6 @@
 // A jury is the voters of the range that has one of some fixed keys, and a panel is three juries that lie far apart on
 // the ring. A time is told to one jury of every panel, and a search hears all three of any one. So it learns every time
-// that was told before it began, whichever clocks stand still. All times are by the SharedClock. See docs/proofs.md.
+// that was told before it began, whichever clocks stand still. All times are by the SharedClock. See journal/juries.md.
 #pragma once
 
 #include <array>

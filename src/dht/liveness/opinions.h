@@ -1,4 +1,4 @@
-// How an inquest is decided. It does no I/O, and nothing that is promised rests on it. See docs/suspension.md.
+// How an inquest is decided. It does no I/O, and nothing that is promised rests on it. See journal/fences.md.
 #pragma once
 
 #include <map>

@@ -1,5 +1,5 @@
 // What one peer makes of a range's members, as a pure function of what it has seen and been told. Nothing that is
-// promised rests on it. See docs/suspension.md.
+// promised rests on it. See journal/fences.md.
 #pragma once
 
 #include <span>

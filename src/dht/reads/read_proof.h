@@ -13,7 +13,7 @@ class Reads;
 
 // Spares one request's reads their confirmations. Holders answer at once and state
 // when their leases end, and this hears the juries, who know every end that a write has passed. No clock need have run.
-// See docs/proofs.md. It must not outlive the Reads.
+// See journal/juries.md. It must not outlive the Reads.
 class ReadProof {
  public:
   // Make it as soon as the request has begun, and no sooner. It begins the hearing.

@@ -10,7 +10,7 @@
 namespace mosaic::dht {
 
 // Carries writes through hubs, so that a first holder gets one message for many of them. A hub keeps nothing and
-// decides nothing: whatever it does not report as saved is written directly. See docs/writes.md.
+// decides nothing: whatever it does not report as saved is written directly. See journal/hubs.md.
 class Hubs {
  public:
   Hubs(Context& context, Writer& writer, const Admission& admission);

@@ -12,7 +12,7 @@
 
 namespace mosaic::dht {
 
-// The asking side of writes, and the only layer that retries them. See docs/writes.md.
+// The asking side of writes, and the only layer that retries them. See journal/write-retries.md.
 class Writer {
  public:
   struct Extras {

@@ -1,4 +1,4 @@
-// The figures that a report comes to. docs/load.md explains each.
+// The figures that a report comes to. journal/load-generator.md explains each.
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>
