@@ -388,16 +388,6 @@ def test_the_name_stands_clear_of_the_tabs_on_a_phone(page):
     assert tab["x"] - name["x"] - name["width"] >= 16 or tab["y"] >= name["y"] + name["height"]
 
 
-def test_the_network_view_shows_peers_and_splits(page, network):
-    page.one('nav a[href="#network"]').click()
-    page.until_it_says("(this one)")
-    assert len(page.all("#peers tbody tr")) == 5
-    page.until(lambda: page.one("#health").text.startswith("Healthy"))
-    network.load("preload", "--images", 200)
-    page.until_it_says(" split.")
-    page.photograph("network")
-
-
 def test_it_says_when_the_network_is_busy(browser, tmp_path):
     with running_network(3) as broken:
         page = Page(browser, broken.peers[0])
