@@ -272,7 +272,7 @@ class Site(ExitStack):
         for peer in self.peers:
             if peer.process:
                 peer.kill()
-                print(peer, *peer.log().splitlines()[-5:], sep="\n  ")
+                print(f"{peer}, exit {peer.process.returncode}", *peer.log().splitlines()[-5:], sep="\n  ")
         return super().__exit__(*error)
 
     def new_peer(self, *options, machine=None):

@@ -36,7 +36,7 @@ def put_back(peers):
 
 
 def restore(peers):
-    """As docs/monitoring.md says. Requires that every peer of the network has stopped."""
+    """Requires that every peer of the network has stopped."""
     put_back(peers)
     start(peers)
     settle(peers)

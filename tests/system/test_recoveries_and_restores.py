@@ -1,13 +1,14 @@
 """Restores and recoveries beside an earlier recovery, or a client that keeps running."""
 
 import itertools
+import os
 import shutil
 import time
 from collections import Counter
 
 import pytest
 
-from .faults import cut, heal, on_own_disks
+from .faults import cut, heal, on_own_disks, shell
 from .images import descriptors, near_copy
 from .marks import needs_many_cores, require, takes_minutes
 from .peers import (
@@ -224,13 +225,18 @@ def test_a_recovery_fails_and_loses_nothing_while_a_survivors_disk_is_full(site)
     found(peers)
     saved = first.save_numbered(range(40))
     settle(peers)
+    # Its log has zeros written ahead. If it saw the full disk before it had used those up, a recovery would fit there.
+    first.pause()
+    os.waitpid(first.process.pid, os.WUNTRACED)
+    for log in first.data.glob("store-*.log"):
+        shell(f"fallocate --dig-holes {log}")
     with first.disk.full():
-        # Uses up the room that its log has reserved.
+        first.resume()
         for batch in range(1000, 1400, 20):
             each(lambda n: first.publish(descriptors(n, 300), deadline_ms=1000), range(batch, batch + 20), 20)
-            if "space" in first.log():
+            if "is full or failing" in first.log():
                 break
-        require("space" in first.log(), "no write has failed")
+        require("is full or failing" in first.log(), "no write has failed")
         kill(dead)
         time.sleep(12)
         done = first.run("recover", "--accept-data-loss")
