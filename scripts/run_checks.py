@@ -5,6 +5,7 @@ simulator, and those whose tests allow no refusal have the emptiest ones. See jo
 """
 
 import argparse
+import math
 import os
 import re
 import shutil
@@ -53,21 +54,21 @@ def groups_for(also: list[str]) -> list[Group]:
         Stage("build", ["ninja", "-C", "build", "-j{jobs}"]),
         Stage("simulated", ["ctest", "--test-dir", "build", "-j{jobs}", "--output-junit", "{junit}"]),
     ]
-    # These use the same ports, so they take turns.
-    peers = [
+    prompt = [
         pytest_stage("prompt-peers", 1, "needs_prompt_cores", ["tests"]),
         pytest_stage("bulk-loads", 1, "fills_its_cores", ["tests"]),
-        pytest_stage("peers", 1, "not needs_prompt_cores and not fills_its_cores", ["tests"]),
     ]
-    groups = [Group(9, computing), Group(6, peers)]
-    if "system" in also:
-        groups.append(Group(5, [pytest_stage("prompt-system", 1, "needs_prompt_cores", ["tests/system"])]))
-        groups.append(Group(12, [pytest_stage("waiting-system", 2.5, "not needs_prompt_cores", ["tests/system"])]))
-    return groups
+    ordinary = [pytest_stage("peers", 2 / 3, "not needs_prompt_cores and not fills_its_cores", ["tests"])]
+    if "system" not in also:
+        return [Group(9, computing), Group(15, prompt + ordinary)]
+    # Outside tests/system the stages use the same ports. The system tests keep `peers` back until the others are over.
+    prompt.append(pytest_stage("prompt-system", 1 / 2, "needs_prompt_cores", ["tests/system"]))
+    ordinary.insert(0, pytest_stage("waiting-system", 2, "not needs_prompt_cores", ["tests/system"]))
+    return [Group(9, computing), Group(8, prompt), Group(15, ordinary)]
 
 
 def run(stage: Stage, cores: list[int]) -> bool:
-    jobs = int(stage.jobs_per_core * len(cores))
+    jobs = math.ceil(stage.jobs_per_core * len(cores))
     command = [word.format(jobs=jobs, junit=RESULTS / f"{stage.name}.xml") for word in stage.command]
     began = time.monotonic()
     print(f"{stage.name}: started on {len(cores)} cores", flush=True)
