@@ -12,11 +12,12 @@ from .faults import Faults
 from .hosts import ISOLATE, Loopback, Namespaces
 from .machine_faults import MACHINES, MachineFaults
 from .merge_faults import MergeFaults
-from .processes import Processes
+from .processes import SPLIT_AT, Processes
 from .record import read_record
 from .region_faults import MACHINES_IN_REGIONS, RegionFaults
 from .report import report
 from .runs import RECORD_FILE, record_network, run_with_faults
+from .stale_faults import StaleFaults
 from .steward_faults import StewardFaults
 from .upgrade_faults import UpgradeFaults
 
@@ -26,12 +27,13 @@ FAULTS_OF_COMMAND: dict[str, type[Faults]] = {
     "regions": RegionFaults,
     "upgrades": UpgradeFaults,
     "stewards": StewardFaults,
+    "stale": StaleFaults,
 }
 
 
 def _parse() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="tests/promises/check", description=__doc__)
-    parser.set_defaults(together=False)
+    parser.set_defaults(together=False, split_at=SPLIT_AT)
     commands = parser.add_subparsers(dest="command", required=True)
     run = commands.add_parser("run", help="found a network on this machine, load it, apply faults and judge")
     run.add_argument("--peers", type=int, default=5)
@@ -50,15 +52,20 @@ def _parse() -> argparse.Namespace:
     stewards = commands.add_parser("stewards", help="expulsions and blocks, with a namespace for each peer")
     stewards.add_argument("--peers", type=int, default=9)
     stewards.set_defaults(machines=None, partitions=True, disks=False, upgrade_from=None)
+    stale = commands.add_parser("stale", help="default settings, stale majorities and faults that overlap")
+    stale.add_argument("--peers", type=int, default=7, help="5 or more")
+    stale.add_argument("--machines", type=int, help="up to 253 (default: one a peer)")
+    stale.add_argument("--split-at", type=int, help=f"{SPLIT_AT} keeps words changing (default: the peers' own)")
+    stale.set_defaults(partitions=True, disks=False, upgrade_from=None)
     record = commands.add_parser("record", help="load a new network that runs elsewhere, and judge")
     record.add_argument("--peer", nargs="+", required=True, metavar="HOST:PORT", help="every peer's HTTP address")
     record.add_argument("--token-file", type=Path, required=True)
     record.add_argument("--seconds", type=float, default=300, help="faults must be over by then")
-    for command in (run, long, machines, regions, upgrades, stewards, record):
+    for command in (run, long, machines, regions, upgrades, stewards, stale, record):
         command.add_argument("--dir", type=Path, required=True, help="a new folder, for the record and the logs")
         command.add_argument("--seed", type=int, default=1, help="decides the images and the faults, not the timing")
         command.add_argument("--rate", type=float, default=60, help="stories a second, of about 3 requests each")
-    for command in (run, long, machines, regions, upgrades, stewards):
+    for command in (run, long, machines, regions, upgrades, stewards, stale):
         command.add_argument("--rounds", type=int, default=1, help="how often each fault is applied")
         command.add_argument("--faults", nargs="+", default=[], help="names from README.md (default: all)")
     for command in (run, long):
@@ -116,6 +123,7 @@ def main() -> bool:
         machines = options.machines or options.peers
         hosts = Namespaces(machines) if options.partitions or options.disks else Loopback()
         network = Processes(options.dir.resolve(), machines, hosts, options.disks, options.upgrade_from)
+        network.split_at = options.split_at
         kind = FAULTS_OF_COMMAND.get(options.command) or (MergeFaults if options.wide else Faults)
         run_with_faults(
             network, options.peers, options.seed, options.rate, options.rounds, options.faults, kind, options.together

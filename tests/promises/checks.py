@@ -16,6 +16,7 @@ SAVED_COPIES = 3
 SMALLEST_BUDGET = 80  # The default breadth of docs/searching.md.
 # Pruning may also take repeats and striped words, which in the images of images.py costs under a tenth of the budget.
 LEAST_SHARE_ASKED = 0.7
+MOST_RELATED_SCORE = 0.2
 SHORTEST_CALM_S = 20  # Between faults from outside. Its first half is for the recovery.
 
 
@@ -246,6 +247,8 @@ def _search_rules(call: Call) -> dict[str, bool]:
     def is_labelled_right(result: Any) -> bool:
         identical = result["id"] == call.image and not call.one_changed
         match = "identical" if identical else "copy" if result["score"] >= 0.5 else "similar"
+        if call.parameter("related") and result["match"] == "related" and result["score"] < MOST_RELATED_SCORE:
+            match = "related"
         return bool(result["match"] == match and (result["score"] == 1) == identical and 0 <= result["score"] <= 1)
 
     return {
@@ -470,6 +473,32 @@ def backups_are_whole(record: Record, listings: Listings) -> Verdicts:
         yield from check(with_writes, listings)
 
 
+def filters_are_exact(record: Record, listings: Listings) -> Verdicts:
+    """A search among one publisher's listings shows those as they are now, and no others."""
+    for call in _answered(record, "filtered"):
+        for shown in call.answer["results"]:
+            yield _verdict(call, shown["listings"], "shows an image with no listing", shown["id"])
+            yield _compare_listings(call, shown["id"], shown["listings"], listings, call.publisher)
+        if call.is_complete and call.image not in _ids(call):
+            yield _compare_listings(call, call.image, [], listings, call.publisher)
+
+
+def names_are_current(record: Record, listings: Listings) -> Verdicts:
+    """Under load and faults too, a catalogue has each acknowledged publish and removal."""
+    for call in _answered(record, "lookup"):
+        allowed = listings.allowed(call.image, call).get((call.publisher, call.name), {None})
+        shown = [listing["title"] for listing in call.answer["listings"]] or [None]
+        yield _verdict(call, len(shown) == 1 and shown[0] in allowed, f"{call.name} is {shown}, not one of {allowed}")
+
+
+def calm_answers_are_complete(record: Record, _: Listings) -> Verdicts:
+    """Only a fault or an overload excuses a refusal, so a network that refuses often keeps no promise by that."""
+    for spell in record.events_of("calm"):
+        for call in record.calls_of("search", "get"):
+            if spell.start < call.start and call.end < spell.end and not call.parameter("deadline_ms"):
+                yield _verdict(call, call.is_complete, "is refused or partial without a fault")
+
+
 Check = Callable[[Record, Listings], Verdicts]
 
 CHECKS: list[Check] = [
@@ -505,6 +534,9 @@ WIDE_CHECKS: dict[Check, str] = {
     rebuilt_is_whole_or_partial: "fork",
     restores_undo_nothing: "restore",
     backups_are_whole: "backup",
+    filters_are_exact: "varied",
+    names_are_current: "varied",
+    calm_answers_are_complete: "calm",
 }
 
 

@@ -101,6 +101,18 @@ class Client:
         call = replace(self._about_search(at, number), one_changed=one_changed)
         return self._send(call, "POST", "/v1/search", query, image(self._seed, number).body(one_changed))
 
+    def search_own(self, at: Endpoint, number: int, one_changed: bool) -> Call:
+        """Only among the listings of that peer's publisher."""
+        call = replace(self._about("filtered", at, number), one_changed=one_changed)
+        return self._send(call, "POST", "/v1/search", {"mine": "true"}, image(self._seed, number).body(one_changed))
+
+    def look_up(self, at: Endpoint, number: int, name: str) -> Call:
+        """In the catalogue of that peer's publisher. `number` is of the one image that may have this name."""
+        call = replace(self._about("lookup", at, number), name=name)
+        call = self._read_pages(call, "listings", "after", 100, name=name)
+        self.recorder.add(call)
+        return call
+
     def search_by_id(self, at: Endpoint, number: int) -> Call:
         call = self._about_search(at, number)
         return self._send(call, "POST", "/v1/search", {"id": call.image})
@@ -165,9 +177,9 @@ class Client:
         self.recorder.add(call)
         return call
 
-    def _read_pages(self, call: Call, subject: str, cursor: str, limit: int) -> Call:
+    def _read_pages(self, call: Call, subject: str, cursor: str, limit: int, **query: str) -> Call:
         """All the pages as one call, or the first that fails."""
-        start, items, query = self.recorder.now(), [], {"limit": str(limit)}
+        start, items, query = self.recorder.now(), [], query | {"limit": str(limit)}
         while (page := self._exchange(call, "GET", f"/v1/{subject}", query, None, PATIENCE_S)).status == 200:
             items += page.answer[subject]
             if not page.answer["next"]:

@@ -5,7 +5,7 @@ from __future__ import annotations
 import os
 import socket
 import subprocess
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from contextlib import contextmanager
 
 from local_network import first_port
@@ -72,6 +72,12 @@ class Namespaces(Loopback):
         """`machines` receive nothing from `to`. Clients still reach everyone."""
         self._drop(machines, f"ip saddr {{ {', '.join(map(self.host, to))} }}")
 
+    def isolate(self, ports: Iterable[int]) -> None:
+        """The peers at these ports hear only each other, and nobody else hears them. It replaces all other rules."""
+        side = f"{{ {', '.join(map(str, [0, *ports]))} }}"
+        crossing = (f"udp sport {side} udp dport != {side}", f"udp sport != {side} udp dport {side}")
+        self._drop(range(self._machines), *crossing, first="flush ruleset")
+
     def lose_datagrams(self, percent: int) -> None:
         self._drop(range(self._machines), f"meta l4proto udp numgen random mod 100 < {percent}")
 
@@ -106,11 +112,12 @@ class Namespaces(Loopback):
         for machine in machines:
             _run(f"tc -n m{machine} qdisc delete dev eth0 root")
 
-    def _drop(self, machines: Collection[int], packets: str) -> None:
+    def _drop(self, machines: Collection[int], *packets: str, first: str = "") -> None:
         rules = f"""
+            {first}
             add table ip cut
             add chain ip cut input {{ type filter hook input priority 0; }}
-            add rule ip cut input {packets} drop
         """
+        rules += "".join(f"add rule ip cut input {kind} drop\n" for kind in packets)
         for machine in machines:
             _run(f"ip netns exec m{machine} nft -f -", rules)

@@ -16,7 +16,7 @@ HOT_CLUSTERS = 3
 TEXTURE_REPEATS = 24
 SIZES = (24, 40, 40, 64, 64, 64, 100, 300)
 
-# Only `--wide` uses the numbers from here on. Half of those images have keypoints.
+# Only `--wide` and `check stale` use the numbers from here on. Half of those images have keypoints.
 FIRST_WIDE = 1_000_000
 # From here on they come in families. Each member differs from the first in one descriptor of its own.
 FIRST_NEAR_TWIN = 2_000_000

@@ -234,6 +234,8 @@ class Observer:
         self._recorder.mark("emptied")
         self.expect_catalogues()
         self.expect("no peer stores a posting or an image", lambda: self._at_every_peer(_stores_nothing))
+
+    def expect_words_to_have_changed(self) -> None:
         self.expect("words have split", lambda: self._at_every_peer(lambda s: s["vocabulary"]["splits"] > 0))
         self.expect("words have merged", lambda: self._at_every_peer(lambda s: s["vocabulary"]["merges"] > 0))
 

@@ -25,6 +25,7 @@ class Process:
         self.machine = machine
         self.machine_name = f"m{machine}"
         self.options: Sequence[str] = ()  # For every start.
+        self.tuning: Sequence[str] = ()
         self.publisher = publisher
         self.program = PROGRAM
         self._hosts = hosts
@@ -35,7 +36,6 @@ class Process:
         self._options = [
             *("--data", self.data),
             *("--token-file", folder / "token", "--publisher-key", folder / f"publisher{publisher}.key"),
-            *("--split-at", SPLIT_AT),
         ]
         self.log = folder / f"{self.name}.log"
         self._child: subprocess.Popen[bytes] | None = None
@@ -56,7 +56,7 @@ class Process:
     def start(self, invite: str = "", *options: str) -> None:
         addresses = ("--listen", self.address, "--http", self.address)
         join = ("--join", invite) if invite else ()
-        options = ("--machine", self.machine_name, *self.options, *options)
+        options = ("--machine", self.machine_name, *self.tuning, *self.options, *options)
         command = [*self.launcher, self.program, "peer", *self._options, *addresses, *options, *join]
         with self.log.open("a") as log:
             self._child = subprocess.Popen(list(map(str, command)), stdin=subprocess.DEVNULL, stdout=log, stderr=log)
@@ -124,6 +124,7 @@ class Processes:
         self.disks = [Disk(folder / f"m{machine}") for machine in range(machines)] if own_disks else []
         self.peers: list[Process] = []
         self.invite = ""
+        self.split_at: int | None = SPLIT_AT  # None leaves it to the peers, whose words may then never change.
         self.options_on: Callable[[int], Sequence[str]] = lambda machine: ()
         self.launcher_on: Callable[[int], list[str]] = lambda machine: []
         self.token = secrets.token_hex(16)
@@ -173,6 +174,7 @@ class Processes:
         disk = self.disks[machine].folder if self.disks else self.folder
         self.peers.append(Process(self.folder, disk, self._started, machine, publisher, self.hosts))
         self.peers[-1].program = program
+        self.peers[-1].tuning = ("--split-at", str(self.split_at)) if self.split_at else ()
         self.peers[-1].options = self.options_on(machine)
         self.peers[-1].launcher += self.launcher_on(machine)
         self._started += 1

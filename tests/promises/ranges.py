@@ -12,6 +12,13 @@ def members(view: Any) -> set[str]:
     return {*view["serving"], *view["filling"], *view["witnesses"]}
 
 
+def covers(key_range: str, image_id: str) -> bool:
+    """Whether the image's record lies in that range, as docs/formats/records.md has it."""
+    first, depth = key_range.split("/")
+    key = int.from_bytes(bytes.fromhex(image_id)[: KEY_BITS // 8], "little")
+    return (key ^ int(first, 16)) >> (KEY_BITS - int(depth)) == 0
+
+
 def _overlap(one: Any, other: Any) -> bool:
     (first, depth), (other_first, other_depth) = one["range"].split("/"), other["range"].split("/")
     return (int(first, 16) ^ int(other_first, 16)) >> (KEY_BITS - min(int(depth), int(other_depth))) == 0

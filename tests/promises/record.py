@@ -30,7 +30,7 @@ WRITES = ("publish", "edit", "remove")
 
 @dataclass(frozen=True)
 class Call:
-    kind: str  # publish, edit, remove, search, get, audit, catalogue, status or directory
+    kind: str  # publish, edit, remove, search, filtered, get, audit, catalogue, lookup, status or directory
     start: float
     end: float
     status: int
@@ -99,6 +99,8 @@ class Event:
     outnumbered: all this while, the peers whose addresses are in `what` could reach fewer than 3 live peers.
     silence:     some peers were paused all this while, which was too short for them to lose a seat.
     wide:        the load has edits, keypoints and near twins.
+    varied:      the load has filtered and related searches, and looks names up in the catalogues.
+    calm:        all this while there was no fault, and every peer had said `healthy` before.
     spread:      all this while, three machines or more were up, and every peer had said `healthy` since they were.
     fork:        from the start of a `recover` without the live peers in `what`, until all was handed in.
     apart:       from the end of that `recover`, until the two sides could reach each other again.

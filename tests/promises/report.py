@@ -41,7 +41,7 @@ def _explain(verdict: Verdict, record: Record) -> None:
 
 def report(record: Record) -> bool:
     """Returns whether every promise was kept. A check that never applied has shown nothing, and so fails too."""
-    for kind in ("publish", "edit", "remove", "search", "get", "audit"):
+    for kind in ("publish", "edit", "remove", "search", "filtered", "get", "lookup", "audit"):
         if outcomes := Counter(map(_outcome, record.calls_of(kind))):
             print(f"{kind:8}", ", ".join(f"{count} {outcome}" for outcome, count in outcomes.most_common()))
     before_emptying = min((event.start for event in record.events_of("emptied")), default=float("inf"))

@@ -64,6 +64,8 @@ def run_with_faults(
             finally:
                 workload.stop()
             observer.finish()
+            if network.split_at:
+                observer.expect_words_to_have_changed()
         finally:
             faults.note_deaths()
             network.end()
@@ -85,3 +87,4 @@ def record_network(path: Path, addresses: Sequence[str], token: str, seed: int, 
         workload.stop()
         recorder.add(Event("strike", start, recorder.now(), OUTSIDE_FAULTS, len(addresses)))
         observer.finish()
+        observer.expect_words_to_have_changed()

@@ -6,7 +6,7 @@ import pytest
 
 from .checks import CHECKS, WIDE_CHECKS, judge
 from .news import listed_again, lists_exactly
-from .ranges import fewest_machines, seats_of, share_in_teams
+from .ranges import covers, fewest_machines, seats_of, share_in_teams
 from .record import ABANDONED, BROKEN, NOT_SENT, OUTSIDE_FAULTS, Call, Event, Record
 from .report import report
 
@@ -88,6 +88,14 @@ def catalogue(at, *titles):
     return call("catalogue", at, {"listings": [{"id": "x", "name": "a", "title": title} for title in titles]})
 
 
+def filtered(at, *results, **fields):
+    return replace(search(at, *results, **fields), kind="filtered")
+
+
+def lookup(at, *titles):
+    return replace(catalogue(at, *titles), kind="lookup", name="a")
+
+
 def status(at, postings):
     return call("status", at, {"stored": {"postings": postings}})
 
@@ -132,6 +140,11 @@ REPLACED = [*WIDE, edit(2), replacing(2.5)]
 NEAR = [*WIDE, publish(0, image="y")]
 FORK = [Event("fork", 10, 30, "far"), Event("apart", 11, 20)]
 BACKUP = Event("backup", 4, 6)
+VARIED = [Event("varied", 0, 0), *SAVED]
+SHARED = [*VARIED, publish(0, "t2", publisher="bob")]
+CALM = [*SAVED, Event("calm", 4, 9)]
+RELATED = {"request": "POST /v1/search?related=true"}
+FAINT = hit(image="y", match="related", score=0.1)
 RESTORE = [*SAVED, BACKUP, Event("restore", 10, 11)]
 
 # The check, what happened before, a right last step, and a wrong one.
@@ -313,6 +326,16 @@ CASES = [
         restored(search(9, COPY, one_changed=True)),
         restored(search(9, one_changed=True)),
     ),
+    ("filters_are_exact", VARIED, filtered(5, hit()), filtered(5)),
+    ("filters_are_exact", VARIED, filtered(5, failed=1), filtered(5, hit() | {"listings": []}, failed=1)),
+    ("filters_are_exact", SHARED, filtered(5, hit()), filtered(5, hit(listing(), listing("t2", "bob")))),
+    ("filters_are_exact", [*SHARED, remove(2, others=1)], filtered(5), filtered(5, hit(), failed=1)),
+    ("names_are_current", VARIED, lookup(5, "t1"), lookup(5)),
+    ("names_are_current", VARIED, lookup(0.5), lookup(0.5, "t1", "t1")),
+    ("names_are_current", [*VARIED, remove(2)], lookup(5), lookup(5, "t1")),
+    ("calm_answers_are_complete", CALM, search(2, hit(), failed=1), search(5, hit(), failed=1)),
+    ("calm_answers_are_complete", CALM, get(5, listing()), call("get", 5, None, 503)),
+    ("searches_account_for_words", NEAR, search(5, hit(), FAINT, **RELATED), search(5, hit(), FAINT)),
 ]
 
 
@@ -349,6 +372,11 @@ def test_a_range_is_on_the_machines_of_its_newest_epoch():
     assert fewest_machines([old, view("0000000000000000/1", 2, "adef")], machine_at) == 1
     assert fewest_machines([old, view("8000000000000000/1", 2, "adef")], machine_at) == 4
     assert fewest_machines([], machine_at) == 0
+
+
+def test_a_record_lies_at_the_first_bytes_of_its_id_read_backwards():
+    assert covers("f000000000000000/4", "00000000000000f7" + "0" * 16)
+    assert not covers("f000000000000000/4", "f700000000000000" + "f" * 16)
 
 
 def test_holders_with_more_than_three_partners_are_in_no_team():
