@@ -4,9 +4,11 @@
 tests/promises/check run --dir DIR --peers 5 --wide --rate 3 --faults foreign_folder
 ```
 
-The folder's `membership.json` is emptied, and the peer is started with another network's invite. It should say why it cannot join, and exit. It runs on for the 120 s that the check waits, among 5 peers and among 16, and so does the build of 1015d1dd.
-Its log says that a peer is of another founding and advises `--rejoin`, but its health says that nobody answers, and to check the firewall. Every other check of those runs was kept, so the pasts did not mix.
+The folder's `membership.json` is emptied, and the peer is started with another network's invite. It should say why it cannot join, and exit. It ran on for the 120 s that the check waits, among 5 peers and among 16, and so did the build of 1015d1dd.
+Its log said that a peer is of another founding and advised `--rejoin`, but its health said that nobody answers, and to check the firewall. Every other check of those runs was kept, so the pasts did not mix.
 
-**Probable cause.** The folder keeps its own network's key, so no frame opens and the lineages are never compared. Only their refusals make a peer exit. `Exchange::warn_of` meets the stranger instead, and only logs.
+**Cause.** The product was wrong, and not the check. The file `orders` keeps the traffic key, so the folder went on with its own network's. No frame opened, and the lineages were never compared. Only their refusals make a peer exit.
 
-CI does not run this fault.
+**Fix.** Only stewards' orders bring about a key other than the invite's. If none of the saved orders counts under the invite, the saved key is passed over. `Orders.AFolderOfAnotherNetworkTakesTheKeyOfItsInvite` fails without that, and the command above passes with it.
+
+By reading, the bug remains if the invite is one that runs out, which has no secret, or if the network is closed.

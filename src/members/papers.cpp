@@ -30,7 +30,8 @@ Papers::Papers(Runtime& runtime, const Credentials& credentials)
       traffic_keys_(runtime, card_.role),
       telling_(runtime.clock) {
   std::optional<wire::Key> key = std::exchange(key_, std::nullopt);
-  if (!key && credentials.network_secret) {
+  // Only stewards' orders bring about another key. One that was saved without any that count here is another network's.
+  if ((!key || !ledger_.has_stewards()) && credentials.network_secret) {
     key = key_with(*credentials.network_secret);
   }
   if (key && card_.role == Role::hold) {

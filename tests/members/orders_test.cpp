@@ -30,6 +30,15 @@ TEST_F(Orders, AnAcknowledgedOneIsOnThreeDisks) {
             3);
 }
 
+// With its old key no frame would open, so the network could not even turn the folder away.
+TEST_F(Orders, AFolderOfAnotherNetworkTakesTheKeyOfItsInvite) {
+  found(3);
+  cut_power(peers[0]);
+  Credentials other = peers[0].credentials;
+  other.network_secret->front() ^= 1;
+  EXPECT_EQ(Papers(peers[0].host.runtime(), other).fingerprint(), Papers(add().host.runtime(), other).fingerprint());
+}
+
 TEST_F(Orders, ARevokedRouteIsForgottenByAll) {
   found(5);
   const dht::RouteName name = dht::RouteName::parse("8000000000000000/1@4000000000").value();
