@@ -13,13 +13,14 @@ from .sweep import Wait, insist
 
 AUDITS_IN_DOUBT = 8
 AUDITS_ONCE_UNSETTLED = 40  # Enough that repeating them does not miss the one differing holder by luck.
+MOST_AUDITORS = 128  # Audits by many hundreds are an overload of their own, whose refusals would start further rounds.
 
 
 def read_back(client: Client, endpoints: Sequence[Endpoint], machines: int, number: int) -> Wait:
     """Ends when the audits agree that the image is gone or has all its copies, and both searches are complete.
 
     An audit reads the record at one holder, so it takes many to show that the holders agree. After any setback, a
-    refusal too, every peer is asked, until a whole round has none.
+    refusal too, every peer is asked, or MOST_AUDITORS of them, until a whole round has none.
     """
     refusals = 0
 
@@ -55,4 +56,5 @@ def read_back(client: Client, endpoints: Sequence[Endpoint], machines: int, numb
             yield
         elif refusals == refusals_before:
             return
-        auditors = [*endpoints] * math.ceil(AUDITS_ONCE_UNSETTLED / len(endpoints))
+        auditors = random.sample(endpoints, min(MOST_AUDITORS, len(endpoints)))
+        auditors *= math.ceil(AUDITS_ONCE_UNSETTLED / len(endpoints))
