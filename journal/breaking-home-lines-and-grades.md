@@ -10,7 +10,7 @@
 | By reading, the same if the founder waits over four hours for the others | The wait counted on its clock alone | Fixed: a peer without a lineage or a seat does not count |
 | Two near relays give seats but pass nothing on, and a farther one is sound. **None of 120 searches** is served, in the simulator | The client shunned only the latest, and took turns between the two | Fixed: it shuns eight, and 120 are served |
 | A complete answer has no copy, since other edits hide the original: 77 of 197 hard queries, and 65 with the earlier rule | Not traced | [Open](bugs/edits-hide-their-original.md) |
-| A folder of another founding with a damaged `membership.json` never exits | Older than these changes | [Open](bugs/a-foreign-folder-stays-cut-off.md) |
+| A folder of another founding with a damaged `membership.json` never exits | Older than these changes | [Fixed later](bugs/a-foreign-folder-stays-cut-off.md) |
 | One TCP connection with well-framed junk costs a relay a whole core: 196 MB and 2.95 s of CPU in 3 s. A search just afterwards was complete | A stream ends only at a bad length | Stays. A new connection or UDP would do as much |
 
 ### The clock's cure

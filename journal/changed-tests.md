@@ -745,3 +745,7 @@ That reader also accepted the new set-ups of `CrossingWrites` and `DeepQueues`, 
 `loop_back` of the tests' router also masqueraded the multicast searches for that router, so one test of UPnP failed now and then. It now takes only what it leads back in. No assertion changed.
 
 `before_first_write` now holds all writes while its action runs. Before, the later ones raced with it, which now and then showed [a real loss](bugs/racing-first-syncs-lose-a-claim.md). So the tests that use it are narrower, and nobody else has read this edit.
+
+### For [the independent check](independent-check.md)
+
+After a setback the promise check's read-back asks 128 peers at most, where it asked all. No run that existed has more, so none changes. A result may be `related` only in a search that asked for that, which only `check stale` sends.

@@ -13,7 +13,7 @@ from .listings import Key, Listings
 from .record import ABANDONED, BROKEN, OUTSIDE_FAULTS, REPAIRED_COPIES, UNDECIDED, WRITES, Call, Event, Fork, Record
 
 SAVED_COPIES = 3
-SMALLEST_BUDGET = 80  # The default breadth of docs/searching.md.
+SMALLEST_BUDGET = 80  # The default breadth, by journal/calling-the-roll.md.
 # Pruning may also take repeats and striped words, which in the images of images.py costs under a tenth of the budget.
 LEAST_SHARE_ASKED = 0.7
 MOST_RELATED_SCORE = 0.2

@@ -1,4 +1,4 @@
-"""Real peer processes and their folders, started as docs/running-a-peer.md says."""
+"""Real peer processes and their folders, started as docs/running.md says."""
 
 from __future__ import annotations
 

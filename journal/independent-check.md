@@ -1,0 +1,1 @@
+# The independent check of 0.7.0
