@@ -118,7 +118,12 @@ Time Situation::due_as_first_holder(const Tries& tries) const {
   // Half of the machines may be missing or late, and then no survey would find better places for the votes.
   const bool can_wait = is_in_trouble() && config().voter_count() == kVoters && next.staying_holders() >= kMinCopies &&
                         config().any_suspended() && !next.leans_on_a_region() && !next.is_in_one_region();
-  return (next.lacks_members() && !can_wait) || next.has_surplus() ? tries.next_routine : Time::max();
+  // It was awaited for an area, say, that has since merged with the others'.
+  const bool awaits_in_vain =
+      !next.any_filling() && std::ranges::any_of(places(config().members.size()), [&](size_t place) {
+        return config().members[place].suspended && !next.wants_back(place);
+      });
+  return (next.lacks_members() && !can_wait) || next.has_surplus() || awaits_in_vain ? tries.next_routine : Time::max();
 }
 
 bool Situation::reaches_quorum(Duration within) const {

@@ -115,6 +115,7 @@ const std::vector<Row> kRows = {
     {.rule = "or 32 after another", .suspended = "D", .suspensions = 3, .on_time = 31s, .is_due = false},
     {.rule = "a restart needs no trial", .suspended = "D", .restarted = "D", .is_due = false, .next = "ABC/D//ABCDEFG"},
     {.rule = "a restarted holder fills again", .restarted = "B", .is_due = false, .next = "ACD/B//ABCDEFG"},
+    {.rule = "one that is not wanted back stays as a witness", .suspended = "G", .next = "ABCD///ABCDEFG"},
     {.rule = "one that never keeps up is replaced",
      .suspended = "D",
      .out_for = 125s,
