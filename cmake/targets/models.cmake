@@ -61,7 +61,7 @@ function(add_model_with_its_rules model)
   endforeach()
 endfunction()
 
-foreach(model juries dating hearing suspending relaying seconding)
+foreach(model juries dating hearing suspending relaying seconding claiming)
   add_model_with_its_rules(${model})
 endforeach()
 add_model_test(juries_with_named_drops holds juries -DNAMED=1)

@@ -154,7 +154,7 @@ def test_of_two_first_syncs_at_once_neither_loses_its_claim(peer, client, scan, 
     assert names(client) == ALL[1:]
 
 
-@pytest.mark.parametrize("is_at_once", [False, pytest.param(True, marks=open_bug("two-first-syncs-lose-a-claim"))])
+@pytest.mark.parametrize("is_at_once", [False, True])
 def test_a_rescan_in_the_folder_that_synced_first_gets_the_texts(peer, client, scan, is_at_once):
     scan("f/1.tif", 1), scan("g/1.tif", 1)
     if is_at_once:

@@ -34,6 +34,21 @@ def test_notes_are_saved_changed_and_deleted_at_different_peers(apis):
     assert read(apis[3], kind="few", key="") == []
 
 
+def test_a_note_is_saved_only_over_what_it_was(apis):
+    def change(api, was, value, status=200):
+        note = {"kind": "changed", "key": "a", "was": b64encode(was).decode(), "value": b64encode(value).decode()}
+        api.call("PUT", "/v1/notes", "", json.dumps({"notes": [note]}).encode(), status=status)
+        return dict(read(apis[3], kind="changed")).get("a", b"")
+
+    assert change(apis[0], b"0", b"1", 404) == b""
+    assert change(apis[0], b"", b"1") == change(apis[1], b"", b"1") == b"1"
+    assert change(apis[1], b"", b"2", 404) == b"1"
+    assert change(apis[2], b"1", b"") == b""
+    assert change(apis[0], b"", b"3") == b"3"
+    put(apis[1], "changed", {"a": b"4"})
+    assert change(apis[0], b"3", b"5", 404) == b"4"
+
+
 def test_the_most_and_largest_notes_come_back_once_each(apis):
     values = {f"{number:01200}": bytes([number % 256]) * 4096 for number in range(1000)}
     put(apis[0], "k" * 64, values)
@@ -52,6 +67,8 @@ MALFORMED = {
     "no object": b'{"notes": [[1, 2, 3]]}',
     "no value": b'{"notes": [{"kind": "refused", "key": "a"}]}',
     "no base64": b'{"notes": [{"kind": "refused", "key": "a", "value": "MQ==?"}]}',
+    "was no base64": b'{"notes": [{"kind": "refused", "key": "a", "value": "MQ==", "was": "?"}]}',
+    "was null": b'{"notes": [{"kind": "refused", "key": "a", "value": "MQ==", "was": null}]}',
     "nested": b'{"notes": ' + b"[" * 1_000_000 + b"]" * 1_000_000 + b"}",
 }
 

@@ -131,19 +131,13 @@ Rejected not_listed(const InputFile& file, const Json& counts) {
 
 // Returns whether --delete has ended that listing.
 bool erase_texts_if_deleted(PeerClient& peer, const sync::Entry& entry) {
-  std::optional<sync::Note> note =
-      entry.ending == sync::Ending::replaced ? sync::read_note(peer, entry.key) : std::nullopt;
-  if (note && std::exchange(note->texts_when_gone, {}) != sync::Texts()) {
-    sync::save_note(peer, entry.key, *note);
-  }
-  return note && note->is_gone;
+  const auto erase = [](sync::Note& note) { note.texts_when_gone = {}; };
+  return entry.ending == sync::Ending::replaced && sync::change_note(peer, entry.key, erase).value_or(sync::Note()).is_gone;
 }
 
 // Once a listing has ended, only its note can keep the thumbnail from returning.
 void note_withdrawal(PeerClient& peer, sync::Key key) {
-  if (std::optional<sync::Note> note = sync::read_note(peer, key); note && !std::exchange(note->is_withdrawn, true)) {
-    sync::save_note(peer, key, *note);
-  }
+  sync::change_note(peer, key, [](sync::Note& note) { note.is_withdrawn = true; });
 }
 
 // What --delete has ended would otherwise return with its file.
@@ -399,7 +393,7 @@ class Removal {
                           search::ImageId::of(page.descriptors)};
       looks.add(key.image, sync::Look::of(page));
       looks.add(key, sync::kKeptOut);
-      notes.add(key, note);
+      notes.add(key, note, sync::read_stored_note(worker.peer, key));
     }
     looks.save(worker.peer);
     notes.save(worker.peer);

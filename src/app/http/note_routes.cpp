@@ -11,11 +11,17 @@ namespace {
 
 std::optional<search::Note> parse_note(const Json& object) {
   const auto has_text = [&](const char* field) { return object.contains(field) && object[field].is_string(); };
-  if (object.size() != 3 || !has_text("kind") || !has_text("key") || !has_text("value")) {
+  const bool has_condition = has_text("was");
+  if (object.size() != (has_condition ? 4 : 3) || !has_text("kind") || !has_text("key") || !has_text("value")) {
     return std::nullopt;
   }
   std::optional<std::string> value = from_base64(object["value"].get_ref<const std::string&>());
-  return value ? std::optional(search::Note{object["kind"], object["key"], std::move(*value)}) : std::nullopt;
+  std::optional<std::string> was =
+      has_condition ? from_base64(object["was"].get_ref<const std::string&>()) : std::nullopt;
+  if (!value || (has_condition && !was)) {
+    return std::nullopt;
+  }
+  return search::Note{object["kind"], object["key"], std::move(*value), std::move(was)};
 }
 
 std::optional<std::vector<search::Note>> parse_notes(const std::string& body) {
@@ -71,7 +77,8 @@ Reply get_notes(Call call) {
 Reply put_notes(Call call) {
   std::optional<std::vector<search::Note>> notes = parse_notes(call.body);
   if (!notes) {
-    co_return bad_request(R"(the body must be {"notes": [{"kind": TEXT, "key": TEXT, "value": BASE64}, ...]})");
+    co_return bad_request(R"(the body must be {"notes": [{"kind": TEXT, "key": TEXT, "value": BASE64}, ...]}, )"
+                          R"(and a note may also have "was": BASE64)");
   }
   if (const std::optional<Failure> failure =
           co_await call.site.node.notes().put(std::move(*notes), call.write_limit())) {

@@ -1,5 +1,7 @@
 #include "search/notes/note_holder.h"
 
+#include <algorithm>
+
 namespace mosaic::search {
 
 namespace {
@@ -21,11 +23,20 @@ std::optional<std::string> object_to_probe(storage::DiskStore& store, const dht:
 
 bool keeps_order(storage::DiskStore& store, const dht::Entry& note) {
   const std::optional<storage::StoredValue> stored = store.get(note.key, note.name);
-  return !stored || stored->value == note.value ||
-         (NoteRank::of(note.value) > NoteRank::of(stored->value)) == (note.version > stored->version);
+  if (!stored || stored->value == note.value) {
+    return true;
+  }
+  const bool outranks = NoteRank::of(note.value) > NoteRank::of(stored->value);
+  const bool was_to_follow = static_cast<uint64_t>(note.version) % 2 == 1;
+  return note.version > stored->version ? outranks : !outranks && !was_to_follow;
 }
 
 }  // namespace
+
+dht::Version version_to_follow(dht::Version before, dht::Version taken) {
+  const dht::Version start_of_epoch{uint64_t{dht::epoch_of(taken)} << dht::kTicketBits};
+  return dht::Version{static_cast<uint64_t>(dht::just_after(std::max(before, start_of_epoch))) | 1};
+}
 
 void answer_with_notes(storage::DiskStore& store, dht::Key key, std::string_view question, std::string& out) {
   const auto [name, wants] = ByteReader(question).read<NoteQuestion>();

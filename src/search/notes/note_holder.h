@@ -35,8 +35,14 @@ struct NoteOffer {
   NoteRank rank;
 };
 
-// The first holder's guard. It refuses a note that rank and version would order differently against the stored one,
-// and gives no reason. It refuses a probe if any offer is outranked, and gives a batch of notes that do so.
+// The version for a note that may only follow the one with the version `before`. All who have seen that note in this
+// epoch come to the same one, so the guard lets only the first pass. It is odd, and below all later tickets.
+// REQUIRES: `taken` was handed out after that note was stored.
+dht::Version version_to_follow(dht::Version before, dht::Version taken);
+
+// The first holder's guard. It refuses a note that rank and version would order differently against the stored one, or
+// that was to follow an earlier one, and gives no reason. It refuses a probe if any offer is outranked, and gives a
+// batch of notes that do so.
 std::optional<std::string> object_to_note(storage::DiskStore& store, const dht::Entry& entry);
 
 }  // namespace mosaic::search

@@ -45,6 +45,16 @@ struct ShardAnswer {
 
 Failure unread_notes() { return {Failure::Kind::busy, "some of the notes could not be read; try again"}; }
 
+Failure changed_note() {
+  return {Failure::Kind::not_found, "a note no longer has the value that you gave as `was`; read it again"};
+}
+
+dht::Batch probe_of(dht::Key key, std::string_view offers) {
+  dht::Batch probe;
+  probe.add({.key = key, .name = kNoteProbeName, .value = offers});
+  return probe;
+}
+
 std::optional<Failure> check_limits(const std::vector<Note>& notes) {
   const auto is_too_large = [](const Note& note) {
     return note.kind.size() > Note::kMaxKindBytes || note.key.size() > Note::kMaxKeyBytes ||
@@ -104,6 +114,11 @@ Task<Outcome<size_t>> Notes::save_all(std::map<dht::Key, Drafts> shards, WriteLi
   }
   std::vector<std::pair<dht::Key, Drafts>> messages;
   for (auto& [key, drafts] : shards) {
+    for (auto draft = drafts.begin(); draft != drafts.end();) {
+      if (const auto one = draft++; one->second.is_conditional()) {
+        messages.emplace_back(key, Drafts()).second.insert(drafts.extract(one));
+      }
+    }
     for (size_t taken = 0; !drafts.empty(); ++taken) {
       if (taken % kMaxNotesPerMessage == 0) {
         messages.emplace_back(key, Drafts());
@@ -114,8 +129,13 @@ Task<Outcome<size_t>> Notes::save_all(std::map<dht::Key, Drafts> shards, WriteLi
   Outcome<size_t> total = size_t{0};
   const auto save_one = [](Notes* self, std::pair<dht::Key, Drafts> message, WriteLimit until,
                            Outcome<size_t>* sum) -> Task<> {
-    const Outcome<size_t> saved = co_await self->save_together(message.first, std::move(message.second), until);
-    if (*sum) {
+    Draft& first = message.second.begin()->second;
+    Task<Outcome<size_t>> saving = first.is_conditional()
+                                       ? self->save_if_unchanged(message.first, std::move(first), until)
+                                       : self->save_together(message.first, std::move(message.second), until);
+    const Outcome<size_t> saved = co_await saving;
+    // Only `busy` tells a client that a write may yet take effect.
+    if (*sum || (!saved && saved.failure().kind == Failure::Kind::busy)) {
       *sum = saved ? Outcome<size_t>(**sum + *saved) : saved;
     }
   };
@@ -132,9 +152,7 @@ Task<Outcome<size_t>> Notes::save_together(dht::Key key, Drafts drafts, WriteLim
     for (const auto& [name, draft] : drafts) {
       append(offers, NoteOffer{ByteReader(name).read<NoteName>(), NoteRank::of(draft.sealed)});
     }
-    dht::Batch probe;
-    probe.add({.key = key, .name = kNoteProbeName, .value = offers});
-    const dht::WriteResult asked = co_await dht_.take_version_unless_refused(std::move(probe), limit.deadline);
+    const dht::WriteResult asked = co_await dht_.take_version_unless_refused(probe_of(key, offers), limit.deadline);
     if (asked.status != Status::saved || clock_.now() >= limit.deadline) {
       co_return not_saved("the notes");
     }
@@ -143,7 +161,7 @@ Task<Outcome<size_t>> Notes::save_together(dht::Key key, Drafts drafts, WriteLim
       const dht::Batch winners =
           pass_or_yield(drafts, dht::Batch::parse(asked.refusals.front().reason).value_or(dht::Batch()));
       if (!winners.empty() && !is_saved(co_await dht_.write(winners, {.deadline = limit.deadline}))) {
-        co_return not_saved("the notes");
+        continue;
       }
       for (const dht::Entry& winner : winners) {
         drafts.erase(std::string(winner.name));
@@ -167,6 +185,59 @@ Task<Outcome<size_t>> Notes::save_together(dht::Key key, Drafts drafts, WriteLim
     }
   }
   co_return drafts.size();
+}
+
+Task<Outcome<size_t>> Notes::save_if_unchanged(dht::Key key, Draft draft, WriteLimit limit) {
+  const Note& note = *draft.note;
+  const NoteName name = draft.sealer->name_of(note.kind, note.key);
+  // Of the note to be followed. The probe passes only while there is no later one.
+  struct Seen {
+    NoteRank rank;
+    dht::Version version = dht::Version::none;
+    std::string value;
+  } seen;
+  for (;;) {
+    const dht::WriteResult asked =
+        co_await dht_.take_version_unless_refused(probe_of(key, bytes_of(NoteOffer{name, seen.rank})), limit.deadline);
+    if (asked.status != Status::saved || clock_.now() >= limit.deadline) {
+      co_return not_saved("the notes");
+    }
+    if (!asked.refusals.empty()) {
+      const dht::Batch later = dht::Batch::parse(asked.refusals.front().reason).value_or(dht::Batch());
+      if (later.empty()) {
+        co_return not_saved("the notes");
+      }
+      const dht::Entry stored = *later.begin();
+      const std::string value = draft.sealer->open(note.kind, stored).value_or(Note()).value;
+      // The first holder may be alone in having it, and the client must be able to read what it has lost to.
+      if (value == note.was) {
+        seen = {NoteRank::of(stored.value), stored.version, value};
+      } else if (is_saved(co_await dht_.write(later, {.deadline = limit.deadline}))) {
+        co_return value == note.value ? Outcome<size_t>(size_t{1}) : changed_note();
+      }
+      continue;
+    }
+    if (seen.value != note.was) {
+      co_return note.value.empty() ? Outcome<size_t>(size_t{1}) : changed_note();
+    }
+    if (!limit.is_awaited()) {
+      co_return abandoned();
+    }
+    if (NoteRank::of(draft.sealed) <= seen.rank) {
+      draft.sealed = draft.sealer->seal(note, seen.rank.stamp + 1);
+    }
+    dht::Batch batch;
+    batch.add({key, bytes_of(name), version_to_follow(seen.version, asked.version), draft.sealed});
+    const dht::WriteOptions options{.deadline = limit.deadline, .only_in_epoch = dht::epoch_of(asked.version)};
+    const dht::WriteResult written = co_await dht_.write(std::move(batch), options);
+    if (written.status == Status::busy) {
+      co_return not_saved("the notes");
+    }
+    if (is_saved(written)) {
+      co_return size_t{1};
+    }
+    seen = {};
+  }
 }
 
 dht::Batch Notes::pass_or_yield(Drafts& drafts, const dht::Batch& later) const {

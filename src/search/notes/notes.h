@@ -31,6 +31,7 @@ class Notes {
   Notes(Clock& clock, dht::Dht& dht, storage::DiskStore& store, const PublisherSeed& seed);
 
   // Nothing once all are saved. It never overrides a later write that succeeded. Of two with one key, the last counts.
+  // `not_found` if a note has neither the value that it `was` nor its new one. The others may then be saved.
   Task<std::optional<Failure>> put(std::vector<Note> notes, WriteLimit limit, Readers readers = Readers::its_publisher);
   // Merges any publishers' entries from a backup or from another past, by rank: their versions do not matter. Returns
   // how many of them now stand. The others are outranked, or are no genuine notes.
@@ -51,6 +52,8 @@ class Notes {
     // Only a new note can be sealed again, to pass a stored one.
     std::optional<Note> note;
     const NoteSealer* sealer = nullptr;
+
+    bool is_conditional() const { return note && note->was; }
   };
   // By entry name.
   using Drafts = std::map<std::string, Draft>;
@@ -58,6 +61,7 @@ class Notes {
   // These return how many were saved.
   Task<Outcome<size_t>> save_all(std::map<dht::Key, Drafts> shards, WriteLimit limit);
   Task<Outcome<size_t>> save_together(dht::Key key, Drafts drafts, WriteLimit limit);
+  Task<Outcome<size_t>> save_if_unchanged(dht::Key key, Draft draft, WriteLimit limit);
   // Returns those of the later notes to which a draft must yield.
   dht::Batch pass_or_yield(Drafts& drafts, const dht::Batch& later) const;
 

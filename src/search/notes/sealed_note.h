@@ -27,6 +27,8 @@ struct Note {
   std::string key;
   // Empty deletes the note, and its key with it.
   std::string value;
+  // If it is given, the note is saved only over this value. Empty stands for no note.
+  std::optional<std::string> was = std::nullopt;
 
   bool operator==(const Note&) const = default;
 };

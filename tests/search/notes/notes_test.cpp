@@ -174,6 +174,53 @@ TEST(Notes, ThatAreSavedDuringARestoreStand) {
   EXPECT_EQ(network.notes_at(), expected);
 }
 
+// Nothing if it was saved.
+Task<std::optional<Failure::Kind>> change_after(NoteNetwork* network, size_t peer, Duration wait, Note note) {
+  co_await Sleep(network->world.clock(), wait);
+  std::vector<Note> notes(1, note);
+  const std::optional<Failure> failure = co_await network->node(peer).notes().put(notes, network->in(10s, peer));
+  co_return failure ? std::optional(failure->kind) : std::nullopt;
+}
+
+TEST(Notes, OfTwoChangesOfOneValueExactlyOneIsSaved) {
+  NoteNetwork network;
+  network.world.host(kOurs).clock().set_calendar_error(1h);
+  Values expected;
+  for (Duration lead = -2ms; lead <= 2ms; lead += 40us) {
+    const std::string key = std::to_string(lead.count());
+    for (int round = 0; round < 3; ++round) {
+      const std::string was = expected[key];
+      std::vector<Task<std::optional<Failure::Kind>>> racers;
+      racers.push_back(change_after(&network, kOurs, 2ms + lead, {kKind, key, was + "a", was}));
+      racers.push_back(change_after(&network, 0, 2ms, {kKind, key, was + "b", was}));
+      const auto failures = network.world.run(when_all(network.world.clock(), std::move(racers)));
+      ASSERT_EQ(std::ranges::count(failures, std::nullopt), 1) << key;
+      ASSERT_EQ(std::ranges::count(failures, Failure::Kind::not_found), 1) << key;
+      expected[key] += failures[0] ? "b" : "a";
+    }
+  }
+  EXPECT_EQ(network.notes_at(), expected);
+}
+
+TEST(Notes, ThatAreChangedWhileHoldersDieLoseNoAcknowledgedChange) {
+  NoteNetwork network;
+  network.put(kOurs, {{"a", "-"}});
+  const dht::Key key = (*network.backup().begin()).key;
+  for (int death = 0; death < 2; ++death) {
+    const std::string was = network.notes_at().value().at("a");
+    network.crash(network.holders_of({key}).front());
+    std::vector<Task<std::optional<Failure::Kind>>> racers;
+    for (const char mark : {'a', 'b', 'c'}) {
+      racers.push_back(change_after(&network, kOurs, 0ms, {kKind, "a", was + mark, was}));
+    }
+    const auto failures = network.world.run(when_all(network.world.clock(), std::move(racers)));
+    ASSERT_EQ(std::ranges::count(failures, std::nullopt), 1);
+    const auto winner = static_cast<char>('a' + (std::ranges::find(failures, std::nullopt) - failures.begin()));
+    network.world.run_for(1min);
+    EXPECT_EQ(network.notes_at(), Values({{"a", was + winner}}));
+  }
+}
+
 TEST(Notes, ToWhichARestoreYieldsOutliveTheFirstHolder) {
   NoteNetwork network;
   const dht::Batch restored = entry_of({kKind, "a", "restored"}, RecordNetwork::kOurKey, 1);

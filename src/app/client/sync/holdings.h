@@ -91,7 +91,10 @@ struct Note {
   uint64_t gone_since = 0;
   // As from `subfolders_above`, if a manifest gives names, which do not show where their files lie.
   std::vector<uint64_t> subfolders;
+  // A sync has begun to bring the listing back, so the claims are newer than its ending.
+  bool is_returning = false;
 
+  bool announces_ending() const { return is_moving || is_gone; }
   uint64_t last_run() const { return std::max(since, gone_since); }
   bool is_claimed_by(Collection one) const;
   // A collection that has let go leaves the listing to one that has not.
@@ -153,7 +156,7 @@ class Holdings {
   void put(Key key, Listing listing);
   void end(Key key, Ending ending);
   void mark_ended_withdrawn(Key key) { edit(key).ended_withdrawn = true; }
-  void note(Key key, const Note& note);
+  void note(Key key, const std::optional<Note>& note);
 
   bool operator==(const Holdings&) const = default;
 

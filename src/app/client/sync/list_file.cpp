@@ -562,7 +562,8 @@ class FileListing {
 
   // Several folders of one command may have the page under this name.
   std::vector<Claim> claims_for(const Page& page, const Entry& own) const {
-    const bool starts_afresh = !own.note || now_.run.takes_over || own.ending == Ending::replaced;
+    const bool starts_afresh =
+        !own.note || now_.run.takes_over || (own.ending == Ending::replaced && !own.note->is_returning);
     std::vector<Claim> claims = starts_afresh ? std::vector<Claim>() : own.note->claims;
     bool has_further = std::erase(claims, kFurtherClaims) > 0;
     size_t holders = 0;
@@ -594,6 +595,8 @@ class FileListing {
 
   Note note_for(const Page& page, const Entry& own, bool is_withdrawn) const {
     const bool is_borrowed = file_.is_borrowed && own.live && own.note;
+    // What its ending means must last until the listing has been saved again.
+    const Note ending = own.note && !(own.live && own.live->state == Listing::State::saved) ? *own.note : Note();
     return {.collection = is_borrowed ? own.note->collection : file_.collection,
             .place = file_.place,
             .file_bytes = file_.bytes,
@@ -601,13 +604,13 @@ class FileListing {
             .pages = static_cast<uint32_t>(file_.pages.size()),
             .features_version = vision::kFeaturesVersion,
             .is_withdrawn = is_withdrawn,
-            // What its ending means must last until the listing is back.
-            .is_moving = !own.live && own.note && own.note->is_moving,
-            .is_gone = was_deleted(own),
-            .texts_when_gone = awaits_return(own) ? last_texts(own) : Texts(),
+            .is_moving = ending.is_moving,
+            .is_gone = ending.is_gone,
+            .texts_when_gone = ending.is_gone && !own.is_removed() ? ending.texts_when_gone : Texts(),
             .claims = is_borrowed ? own.note->claims : claims_for(page, own),
-            .gone_since = was_deleted(own) ? own.note->gone_since : 0,
-            .subfolders = file_.subfolders};
+            .gone_since = ending.is_gone ? ending.gone_since : 0,
+            .subfolders = file_.subfolders,
+            .is_returning = own.ending == Ending::replaced};
   }
 
   void note(Key key, const Note& note) {

@@ -37,8 +37,8 @@ void mend_notes_without_files(PeerClient& peer, Collection collection, const Sel
       note.claims = {kLostClaims, {.collection = collection}};
     }
     note.pass_to_claimant();
-    save_note(peer, key, note);
-    survey.note_saved({.kind = Write::Kind::note, .key = key, .note = selection.with_own_hashes(note)});
+    survey.save_unless_changed(peer, {{key, note}});
+    survey.read_note_again(peer, key);
   }
 }
 

@@ -12,6 +12,7 @@ constexpr const char* kLookKind = "look";
 constexpr const char* kRunKind = "sync";
 constexpr const char* kRunKey = "last run";
 constexpr size_t kNotesAtOnce = 128;
+constexpr size_t kMostTriesToChange = 8;
 constexpr size_t kDigitsOfId = 2 * sizeof(ImageId);
 
 Json item_of(const std::string& kind, std::string key, std::string_view value) {
@@ -45,30 +46,6 @@ std::string kind_of_receipts(Key key) { return "claims on " + text_of(key); }
 std::string source_of(const Claim& claim) {
   return claim.manifest == Place{} ? search::to_hex(bytes_of(claim.collection))
                                    : search::to_hex(bytes_of(claim.manifest)) + search::to_hex(bytes_of(claim.place));
-}
-
-std::optional<Note> note_in(const Json& item) {
-  wire::Note encoded;
-  if (!encoded.ParseFromString(value_of(item))) {
-    return std::nullopt;
-  }
-  Note note{.collection = Collection{encoded.collection()},
-            .place = Place{encoded.place()},
-            .file_bytes = encoded.file_bytes(),
-            .since = encoded.since(),
-            .pages = encoded.pages(),
-            .features_version = encoded.features_version(),
-            .is_withdrawn = encoded.withdrawn(),
-            .is_moving = encoded.moving(),
-            .is_gone = encoded.gone(),
-            .gone_since = encoded.gone_since(),
-            .subfolders = {encoded.subfolders().begin(), encoded.subfolders().end()}};
-  if (std::cmp_equal(encoded.texts_size(), note.texts_when_gone.size())) {
-    std::ranges::copy(encoded.texts(), note.texts_when_gone.begin());
-  }
-  std::ranges::transform(encoded.claims(), std::back_inserter(note.claims), from_wire);
-  note.pass_to_claimant();
-  return note;
 }
 
 std::string kind_of_index(Collection collection) { return "listings of " + search::to_hex(bytes_of(collection)); }
@@ -113,9 +90,72 @@ uint64_t read_number(PeerClient& peer, const std::string& key) {
 
 }  // namespace
 
+bool save_unless_overtaken(PeerClient& peer, const ClientRequest& request) {
+  try {
+    peer.save(request);
+    return true;
+  } catch (const Rejected& rejected) {
+    if (rejected.code != "not_found") {
+      throw;
+    }
+    return false;
+  }
+}
+
+std::string encode(const std::optional<Note>& note) {
+  if (!note) {
+    return "";
+  }
+  wire::Note encoded;
+  encoded.set_collection(static_cast<uint64_t>(note->collection));
+  encoded.set_place(static_cast<uint64_t>(note->place));
+  encoded.set_file_bytes(note->file_bytes);
+  encoded.set_since(note->since);
+  encoded.set_pages(note->pages);
+  encoded.set_features_version(note->features_version);
+  encoded.set_withdrawn(note->is_withdrawn);
+  encoded.set_moving(note->is_moving);
+  encoded.set_gone(note->is_gone);
+  encoded.set_returning(note->is_returning);
+  encoded.set_gone_since(note->gone_since);
+  encoded.mutable_subfolders()->Assign(note->subfolders.begin(), note->subfolders.end());
+  if (note->texts_when_gone != Texts()) {
+    encoded.mutable_texts()->Assign(note->texts_when_gone.begin(), note->texts_when_gone.end());
+  }
+  for (const Claim& claim : note->claims) {
+    *encoded.add_claims() = to_wire(claim);
+  }
+  return encoded.SerializeAsString();
+}
+
+std::optional<Note> decode(const std::string& stored) {
+  wire::Note encoded;
+  if (stored.empty() || !encoded.ParseFromString(stored)) {
+    return std::nullopt;
+  }
+  Note note{.collection = Collection{encoded.collection()},
+            .place = Place{encoded.place()},
+            .file_bytes = encoded.file_bytes(),
+            .since = encoded.since(),
+            .pages = encoded.pages(),
+            .features_version = encoded.features_version(),
+            .is_withdrawn = encoded.withdrawn(),
+            .is_moving = encoded.moving(),
+            .is_gone = encoded.gone(),
+            .gone_since = encoded.gone_since(),
+            .subfolders = {encoded.subfolders().begin(), encoded.subfolders().end()},
+            .is_returning = encoded.returning()};
+  if (std::cmp_equal(encoded.texts_size(), note.texts_when_gone.size())) {
+    std::ranges::copy(encoded.texts(), note.texts_when_gone.begin());
+  }
+  std::ranges::transform(encoded.claims(), std::back_inserter(note.claims), from_wire);
+  note.pass_to_claimant();
+  return note;
+}
+
 void read_notes(PeerClient& peer, const std::function<void(Key, const Note&)>& take) {
   for_each_note(peer, kListingKind, [&](Key key, const Json& item) {
-    if (const std::optional<Note> note = note_in(item)) {
+    if (const std::optional<Note> note = decode(value_of(item))) {
       take(key, *note);
     }
   });
@@ -147,9 +187,29 @@ uint64_t read_run_of(PeerClient& peer, Trouble trouble, Collection collection) {
   return read_number(peer, key_of(trouble, collection));
 }
 
-std::optional<Note> read_note(PeerClient& peer, Key key) {
+std::string read_stored_note(PeerClient& peer, Key key) {
   const Json notes = read_page(peer, kListingKind, {"key", text_of(key)}).at("notes");
-  return notes.empty() ? std::nullopt : note_in(notes.front());
+  return notes.empty() ? "" : value_of(notes.front());
+}
+
+std::optional<Note> read_note(PeerClient& peer, Key key) { return decode(read_stored_note(peer, key)); }
+
+std::optional<Note> change_note(PeerClient& peer, Key key, const std::function<void(Note&)>& change) {
+  for (size_t tries = 0; tries < kMostTriesToChange; ++tries) {
+    const std::string stored = read_stored_note(peer, key);
+    std::optional<Note> note = decode(stored);
+    NoteBatch batch;
+    if (note) {
+      change(*note);
+    }
+    if (note != decode(stored)) {
+      batch.add(key, *note, stored);
+    }
+    if (batch.save(peer)) {
+      return note;
+    }
+  }
+  throw CommandError("busy", "something else keeps changing this listing; give the command again");
 }
 
 std::vector<Claim> read_receipts(PeerClient& peer, Key key) {
@@ -170,12 +230,6 @@ bool covers(std::span<const Claim> claims, const Claim& receipt) {
   });
 }
 
-void save_note(PeerClient& peer, Key key, const Note& note) {
-  NoteBatch notes;
-  notes.add(key, note);
-  notes.save(peer);
-}
-
 std::optional<Look> read_look(PeerClient& peer, ImageId image) {
   const Json notes = read_page(peer, kLookKind, {"key", image.text()}).at("notes");
   wire::Look look;
@@ -183,26 +237,8 @@ std::optional<Look> read_look(PeerClient& peer, ImageId image) {
                                                                          : std::nullopt;
 }
 
-void NoteBatch::add(Key key, const Note& note) {
-  wire::Note encoded;
-  encoded.set_collection(static_cast<uint64_t>(note.collection));
-  encoded.set_place(static_cast<uint64_t>(note.place));
-  encoded.set_file_bytes(note.file_bytes);
-  encoded.set_since(note.since);
-  encoded.set_pages(note.pages);
-  encoded.set_features_version(note.features_version);
-  encoded.set_withdrawn(note.is_withdrawn);
-  encoded.set_moving(note.is_moving);
-  encoded.set_gone(note.is_gone);
-  encoded.set_gone_since(note.gone_since);
-  encoded.mutable_subfolders()->Assign(note.subfolders.begin(), note.subfolders.end());
-  if (note.texts_when_gone != Texts()) {
-    encoded.mutable_texts()->Assign(note.texts_when_gone.begin(), note.texts_when_gone.end());
-  }
-  for (const Claim& claim : note.claims) {
-    *encoded.add_claims() = to_wire(claim);
-  }
-  notes_.push_back(item_of(kListingKind, text_of(key), encoded.SerializeAsString()));
+void NoteBatch::add(Key key, const Note& note, std::string_view was) {
+  notes_.emplace_back(item_of(kListingKind, text_of(key), encode(note)))["was"] = to_base64(was);
 }
 
 void NoteBatch::add(Key key, Collection index) { notes_.push_back(item_of(kind_of_index(index), text_of(key), "1")); }
@@ -240,15 +276,18 @@ void NoteBatch::add(ImageId image, const Look& look) {
   notes_.push_back(item_of(kLookKind, image.text(), encoded.SerializeAsString()));
 }
 
-void NoteBatch::save(PeerClient& peer) {
+bool NoteBatch::save(PeerClient& peer) {
   while (!notes_.empty()) {
     const auto first = notes_.end() - static_cast<ptrdiff_t>(std::min(notes_.size(), kNotesAtOnce));
-    peer.save({.method = "PUT",
+    if (!save_unless_overtaken(peer, {.method = "PUT",
                .target = "/v1/notes",
                .content_type = "application/json",
-               .body = Json{{"notes", std::vector(first, notes_.end())}}.dump()});
+               .body = Json{{"notes", std::vector(first, notes_.end())}}.dump()})) {
+      return false;
+    }
     notes_.erase(first, notes_.end());
   }
+  return true;
 }
 
 }  // namespace mosaic::app::client::sync

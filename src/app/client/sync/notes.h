@@ -14,16 +14,25 @@ inline constexpr Collection kKeptOut{};
 // Stands for the names that an image never had, when it is removed under all.
 inline constexpr NameTag kEveryName{};
 
+// False if the write's condition no longer holds.
+bool save_unless_overtaken(PeerClient& peer, const ClientRequest& request);
+
 void read_notes(PeerClient& peer, const std::function<void(Key, const Note&)>& take);
 // The keys of all notes that the collection has ever had.
 std::vector<Key> read_index(PeerClient& peer, Collection collection);
+// Empty for no note.
+std::string encode(const std::optional<Note>& note);
+std::optional<Note> decode(const std::string& stored);
+// As it is stored, which `encode` need not give again.
+std::string read_stored_note(PeerClient& peer, Key key);
 std::optional<Note> read_note(PeerClient& peer, Key key);
-// A sync overwrites a note whole, and so drops a claim that another has made since it read the note. Each claim
-// therefore has a receipt of its own. These are the claims that have one.
+// Saves what `change` makes of the note as it is now, and returns that. It may call `change` several times.
+std::optional<Note> change_note(PeerClient& peer, Key key, const std::function<void(Note&)>& change);
+// Each claim also has a receipt of its own, which stays if a recovery loses the note, or if a sync of 0.6.0 has
+// overwritten it unseen. These are the claims that have one.
 std::vector<Claim> read_receipts(PeerClient& peer, Key key);
 // Whether one of the claims has the same source as the receipt.
 bool covers(std::span<const Claim> claims, const Claim& receipt);
-void save_note(PeerClient& peer, Key key, const Note& note);
 // The highest that a note may have. If none is saved, as after a recovery, it reads all notes.
 uint64_t read_run_number(PeerClient& peer);
 // Zero if there is none.
@@ -42,15 +51,17 @@ std::optional<Look> read_look(PeerClient& peer, ImageId image);
 
 class NoteBatch {
  public:
-  void add(Key key, const Note& note);
+  // It is saved only over the note that is stored as `was`, so no sync undoes what another has written meanwhile.
+  void add(Key key, const Note& note, std::string_view was);
   void add(Key key, Collection index);
   void add(ImageId image, const Look& look);
   void change_receipts(Key key, std::span<const Claim> before, std::span<const Claim> after);
   void add_run_number(uint64_t number);
   void add_run_of(Trouble trouble, Collection collection, uint64_t number);
   void add_checked_era(Collection collection, Place manifest, uint64_t era);
-  // Leaves the batch empty. If it throws, any of them may have been saved.
-  void save(PeerClient& peer);
+  // Leaves the batch empty, or returns false if a note is not what it was. Then, and if it throws, any of them may have
+  // been saved.
+  bool save(PeerClient& peer);
 
  private:
   std::vector<Json> notes_;

@@ -94,9 +94,9 @@ bool end(PeerClient& peer, Survey& survey, const Entry& orphan, Note note) {
   const bool has_moved = std::exchange(note.is_moving, false);
   note.is_withdrawn = now.live->is_withdrawn;
   note.texts_when_gone = now.live->texts;
-  NoteBatch notes;
-  notes.add(orphan.key, note);
-  survey.save(peer, notes);
+  if (!survey.save_unless_changed(peer, {{orphan.key, note}})) {
+    return false;
+  }
   if (send_deletion(peer, survey, now, has_moved)) {
     return true;
   }
@@ -452,35 +452,35 @@ class Orphans {
     }
   }
 
-  // Returns whether it has ended.
-  bool give_up(PeerClient& peer, const Orphan& orphan) {
+  enum class Fate : uint8_t { kept, ended, overtaken };
+
+  Fate give_up(PeerClient& peer, const Orphan& orphan) {
     Note note = *orphan.entry->note;
     note.claims = orphan.claims;
-    // Another folder may have claimed it during this sync.
-    if (options_.dry_run || (!orphan.doubt.is_null() && note == orphan.entry->note) ||
-        survey_.current_note(peer, orphan.entry->key) != orphan.entry->note) {
-      return false;
+    if (options_.dry_run) {
+      return Fate::kept;
     }
     if (orphan.doubt.is_null()) {
-      return end(peer, survey_, *orphan.entry, note);
+      return end(peer, survey_, *orphan.entry, note) ? Fate::ended : Fate::overtaken;
     }
-    save_note(peer, orphan.entry->key, note);
-    return false;
+    return note == orphan.entry->note || survey_.save_unless_changed(peer, {{orphan.entry->key, note}})
+               ? Fate::kept
+               : Fate::overtaken;
   }
 
   void remove(Batch& batch) {
-    std::vector<uint8_t> has_ended(orphans_.size());
+    std::vector<Fate> fates(orphans_.size());
     size_t overtaken = 0;
     workers_.for_each(
         orphans_.size(),
-        [&](BatchWorker& worker, size_t n) { has_ended[n] = give_up(worker.peer, orphans_[n]) ? 1 : 0; },
+        [&](BatchWorker& worker, size_t n) { fates[n] = give_up(worker.peer, orphans_[n]); },
         [&](size_t n) {
           Json& listing = batch.summary()["gone"][n];
-          listing["removed"] = has_ended[n] != 0;
+          listing["removed"] = fates[n] == Fate::ended;
           const bool may_go = orphans_[n].doubt.is_null();
-          overtaken += may_go && has_ended[n] == 0 && !options_.dry_run ? 1 : 0;
+          overtaken += fates[n] == Fate::overtaken ? 1 : 0;
           if (!workers_.options().json) {
-            const char* verb = has_ended[n] != 0 ? "removed" : may_go && options_.dry_run ? "would remove" : "keeps";
+            const char* verb = fates[n] == Fate::ended ? "removed" : may_go && options_.dry_run ? "would remove" : "keeps";
             fmt::print("{} {}  {}{}\n", verb, shown(listing["id"]), describe_listing(listing),
                        may_go ? "" : ": " + shown(listing["message"]));
           }

@@ -13,6 +13,7 @@ class Planner {
   // One step can settle what another doubted, so they repeat until nothing more follows.
   Plan plan() {
     find_names_from_before_notes();
+    forestall_endings();
     for (size_t stages = SIZE_MAX; stages != plan_.stages.size(); is_first_round_ = false) {
       stages = plan_.stages.size();
       plan_.doubts.clear();
@@ -63,6 +64,18 @@ class Planner {
           plan_.leftovers[now_.place_of(*file)].insert(key);
           break;
         }
+      }
+    }
+  }
+
+  // Another sync may be about to end a file's listing, on condition of its version. So that is sent again.
+  void forestall_endings() {
+    for (const auto& [key, entry] : now_.holdings.all()) {
+      if (entry.live && entry.live->state == Listing::State::saved && entry.note && entry.note->announces_ending() &&
+          now_.file_with(key) != nullptr) {
+        Listing listing = *entry.live;
+        listing.state = Listing::State::unfinished;
+        now_.holdings.put(key, std::move(listing));
       }
     }
   }

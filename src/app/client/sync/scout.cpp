@@ -108,8 +108,10 @@ bool Scout::explore(BatchWorker& worker, size_t position) {
   bool has_lookalike = false;
   for (const Page& page : file.pages) {
     survey_.read_note(worker.peer, {name, page.id});
+    survey_.confirm_if_replaced(worker.peer, {name, page.id});
     const std::vector<Entry> entries = survey_.of(page.id);
-    is_known |= std::ranges::any_of(entries, &Entry::was_listed);
+    // A note alone may be that of another sync, which is about to list it.
+    is_known |= std::ranges::any_of(entries, &Entry::was_listed) || survey_.at({name, page.id}).note;
     has_unlisted_page |= !survey_.at({name, page.id}).live;
     if (std::ranges::none_of(entries, &Entry::is_live) &&
         (run_.is_vouched_for() || std::ranges::none_of(entries, &Entry::is_removed))) {

@@ -45,19 +45,7 @@ ClientRequest request_to_end(const Entry& entry, const Survey& survey) {
               {{"name", entry.live->name}, {"version", version.empty() ? search::Rank().text() : version}})};
 }
 
-bool save_unless_overtaken(PeerClient& peer, const ClientRequest& request) {
-  try {
-    peer.save(request);
-    return true;
-  } catch (const Rejected& rejected) {
-    if (rejected.code != "not_found") {
-      throw;
-    }
-    return false;
-  }
-}
-
-void Sender::send_notes(std::span<const Write> writes) {
+bool Sender::send_notes(std::span<const Write> writes) {
   NoteBatch batch;
   bool must_go_first = false;
   bool has_any = false;
@@ -90,18 +78,22 @@ void Sender::send_notes(std::span<const Write> writes) {
   if (must_go_first) {
     survey_.save(worker_.peer, batch);
   }
+  std::map<Key, Note> notes;
   for (const Write& write : writes) {
     if (write.kind == Write::Kind::note) {
-      batch.add(write.key, write.note);
+      notes[write.key] = write.note;
     }
   }
-  if (has_any) {
-    survey_.save(worker_.peer, batch);
-  }
+  return !has_any || survey_.save_unless_changed(worker_.peer, notes, batch);
 }
 
 // No request can be conditional on another listing. So those that it continues are read before it, and again after.
 bool Sender::send(const Write& write, bool takes_name) {
+  // Its note may have been read before its version, and another folder may have claimed it between the two.
+  if (write.kind == Write::Kind::end && write.cause == Write::Cause::moved &&
+      survey_.current_note(worker_.peer, write.key) != survey_.at(write.key).note) {
+    return false;
+  }
   const ClientRequest request = request_for(write, takes_name);
   if (is_any_overtaken(worker_.peer, write.continues, &survey_) || !save_unless_overtaken(worker_.peer, request)) {
     return false;

@@ -7,8 +7,6 @@ namespace mosaic::app::client::sync {
 
 // It holds only for the version that the survey has read. REQUIRES: the entry is live.
 ClientRequest request_to_end(const Entry& entry, const Survey& survey);
-// False if the write's condition no longer holds.
-bool save_unless_overtaken(PeerClient& peer, const ClientRequest& request);
 
 // One file's requests. They throw as PeerClient does.
 class Sender {
@@ -16,8 +14,8 @@ class Sender {
   Sender(BatchWorker& worker, Survey& survey, Scout& scout, const Run& run, size_t position, const File& file)
       : worker_(worker), survey_(survey), scout_(scout), run_(run), position_(position), file_(file) {}
 
-  // Those among the writes, and all that must be saved with them.
-  void send_notes(std::span<const Write> writes);
+  // Those among the writes, and all that must be saved with them. False if one is no longer what the survey says.
+  bool send_notes(std::span<const Write> writes);
   // For any other write. Returns false if the listing is no longer what the survey says, which changes nothing, or if
   // one that it continues has been removed, which leaves the write unsent or undone.
   // With `takes_name`, a put also ends whatever has been given its name since.

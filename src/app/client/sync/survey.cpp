@@ -139,9 +139,20 @@ void Survey::read_name(PeerClient& peer, NameTag name) {
   names_read_.insert(name);
 }
 
-std::optional<Note> Survey::current_note(PeerClient& peer, Key key) const {
-  const std::optional<Note> note = sync::read_note(peer, key);
+std::optional<Note> Survey::interpreted(const std::string& stored) const {
+  const std::optional<Note> note = decode(stored);
   return note ? std::optional(interpret_(*note)) : std::nullopt;
+}
+
+std::optional<Note> Survey::current_note(PeerClient& peer, Key key) const {
+  return interpreted(read_stored_note(peer, key));
+}
+
+void Survey::read_note_again(PeerClient& peer, Key key) {
+  const std::optional<Note> note = current_note(peer, key);
+  if (const std::lock_guard lock(mutex_); note || holdings_.at(key).note) {
+    holdings_.note(key, note);
+  }
 }
 
 void Survey::read_note(PeerClient& peer, Key key) {
@@ -177,6 +188,17 @@ void Survey::read_record_again(PeerClient& peer, ImageId image) {
   merge(image, record);
 }
 
+void Survey::confirm_if_replaced(PeerClient& peer, Key key) {
+  const auto seems_replaced = [](const Entry& entry) {
+    return entry.ending == Ending::replaced && !entry.note.value_or(Note()).announces_ending();
+  };
+  for (std::string before; seems_replaced(at(key)) && before != version_of(key);) {
+    before = version_of(key);
+    read_note_again(peer, key);
+    read_record_again(peer, key.image);
+  }
+}
+
 void Survey::read_if_unfinished(PeerClient& peer, Key key) {
   if (const std::lock_guard lock(mutex_); holdings_.at(key).live || records_.contains(key.image)) {
     return;
@@ -187,14 +209,33 @@ void Survey::read_if_unfinished(PeerClient& peer, Key key) {
   }
 }
 
-void Survey::save(PeerClient& peer, NoteBatch& notes) {
+bool Survey::save(PeerClient& peer, NoteBatch& notes) {
   if (const std::lock_guard lock(first_batch_); !is_run_number_saved_) {
     // A later run may have overtaken this one.
     notes.add_run_number(std::max(run_number_, read_saved_run_number(peer)));
-    notes.save(peer);
-    is_run_number_saved_ = true;
+    return is_run_number_saved_ = notes.save(peer);
   }
-  notes.save(peer);
+  return notes.save(peer);
+}
+
+bool Survey::save_unless_changed(PeerClient& peer, const std::map<Key, Note>& notes, const NoteBatch& beside) {
+  NoteBatch batch = beside;
+  for (const auto& [key, note] : notes) {
+    batch.add(key, note, encode(at(key).note));
+  }
+  if (save(peer, batch)) {
+    return true;
+  }
+  // The same note may be stored in other bytes.
+  batch = beside;
+  for (const auto& [key, note] : notes) {
+    const std::string stored = read_stored_note(peer, key);
+    if (interpreted(stored) != at(key).note && stored != encode(note)) {
+      return false;
+    }
+    batch.add(key, note, stored);
+  }
+  return save(peer, batch);
 }
 
 void Survey::save_run_of(PeerClient& peer, Trouble trouble, Collection collection, uint64_t number) {

@@ -28,6 +28,10 @@ class Survey {
   void read_note(PeerClient& peer, Key key);
   void read_record(PeerClient& peer, ImageId image);
   void read_record_again(PeerClient& peer, ImageId image);
+  void read_note_again(PeerClient& peer, Key key);
+  // An ending that its note does not announce keeps a file out. But another sync may have ended the listing or brought
+  // it back between the reads of the two. So they are read until they are of one moment.
+  void confirm_if_replaced(PeerClient& peer, Key key);
   // A publish that broke off may have reached the record, and not yet the catalogue. Only its note leads there.
   void read_if_unfinished(PeerClient& peer, Key key);
   // As the network has it now. The survey stays as it is.
@@ -40,7 +44,9 @@ class Survey {
   // Above that of every note.
   uint64_t run_number() const { return run_number_; }
   // The first batch also takes that number, and all others wait for it.
-  void save(PeerClient& peer, NoteBatch& notes);
+  bool save(PeerClient& peer, NoteBatch& notes);
+  // Saves each only over the note that the survey has, which stays as it is. False if another has taken that one's place.
+  bool save_unless_changed(PeerClient& peer, const std::map<Key, Note>& notes, const NoteBatch& beside = {});
   void save_run_of(PeerClient& peer, Trouble trouble, Collection collection, uint64_t number);
   void note_saved(const Write& write);
   // Version 0.4.0 kept no note of a withdrawal, so a picture's listing without a thumbnail counts as withdrawn.
@@ -61,6 +67,7 @@ class Survey {
   std::string version_of(Key key) const;
 
  private:
+  std::optional<Note> interpreted(const std::string& stored) const;
   bool read_whole(PeerClient& peer, size_t most);
   // REQUIRES: the lock is held.
   void take_listing(std::pair<Key, Listing> item);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <atomic>
 #include <mutex>
+#include <ranges>
 
 #include "app/client/output.h"
 #include "app/client/remote/download.h"
@@ -81,8 +82,8 @@ class Sync {
     const Stage* last_stage = nullptr;
     Outcome outcome;
     std::optional<Rejected> failure;
-    // The images whose records have changed since they were read.
-    std::vector<ImageId> overtaken;
+    // The listings whose records or notes may have changed since they were read.
+    std::vector<Key> overtaken;
   };
 
   bool has_met_all_urls() const {
@@ -230,7 +231,7 @@ class Sync {
   void carry_out_plans() {
     selection_.note_unread_files();
     for (size_t plans = 0; plans < kMostPlans; ++plans) {
-      read_overtaken_records();
+      read_overtaken_listings();
       plan_ = make_plan(selection_.files, survey_.holdings_in_place(), run_, looks_);
       if (!save_overwritten_texts()) {
         continue;
@@ -247,13 +248,37 @@ class Sync {
     throw CommandError("busy", "something else keeps changing these listings; give the command again");
   }
 
-  void read_overtaken_records() {
-    std::vector<ImageId> images;
+  void read_overtaken_listings() {
+    std::map<ImageId, std::set<NameTag>> names_of;
     for (Progress& progress : progress_) {
-      std::ranges::copy(std::exchange(progress.overtaken, {}), std::back_inserter(images));
+      for (const Key key : std::exchange(progress.overtaken, {})) {
+        names_of[key.image].insert(key.name);
+      }
     }
-    workers_.for_each(images.size(),
-                      [&](BatchWorker& worker, size_t n) { survey_.read_record_again(worker.peer, images[n]); });
+    std::vector<std::pair<ImageId, std::set<NameTag>>> images(names_of.begin(), names_of.end());
+    workers_.for_each(images.size(), [&](BatchWorker& worker, size_t n) {
+      auto& [image, names] = images[n];
+      survey_.read_record_again(worker.peer, image);
+      for (const Entry& entry : survey_.of(image)) {
+        names.insert(entry.key.name);
+      }
+      for (const NameTag name : names) {
+        survey_.read_note_again(worker.peer, {name, image});
+        survey_.confirm_if_replaced(worker.peer, {name, image});
+      }
+    });
+  }
+
+  static std::vector<Key> listings_behind(std::span<const Write> writes, const File& file) {
+    std::vector<Key> keys;
+    for (const Write& write : writes) {
+      keys.insert(keys.end(), {write.key, write.ended_key().value_or(write.key)});
+      keys.insert(keys.end(), write.continues.begin(), write.continues.end());
+    }
+    for (const Page& page : file.pages) {
+      keys.push_back({tag_of(file.name), page.id});
+    }
+    return keys;
   }
 
   bool has_texts_of_its_own(const Entry& page) const {
@@ -310,8 +335,11 @@ class Sync {
   // allows that.
   bool takes_name(const Plan& plan) const {
     const File& file = selection_.files.front();
+    const auto has_only_notes = [](const Stage& stage) {
+      return std::ranges::count(stage, Write::Kind::note, &Write::kind) == std::ssize(stage);
+    };
     return run_.is_alone && run_.replace && file.has_chosen_name() && file.naming != Naming::name_column &&
-           file.pages.size() == 1 && plan.doubts.empty() && plan.stages.size() == 1;
+           file.pages.size() == 1 && plan.doubts.empty() && std::ranges::all_of(plan.stages | std::views::drop(1), has_only_notes);
   }
 
   // If not, its result depends on what becomes of the others.
@@ -372,14 +400,10 @@ class Sync {
                   [&](const Write& write) { return is_note(write) && survey_.at(write.key).note == write.note; });
     std::ranges::stable_partition(writes, is_note);
     try {
-      if (!options_.dry_run) {
-        sender.send_notes(writes);
-      }
+      const bool are_notes_saved = options_.dry_run || sender.send_notes(writes);
       for (const Write& write : writes) {
-        if (!options_.dry_run && !is_note(write) && !sender.send(write, takes_name)) {
-          progress.overtaken = {write.key.image, write.replaces.value_or(write.key.image)};
-          std::ranges::transform(file.pages, std::back_inserter(progress.overtaken), &Page::id);
-          std::ranges::transform(write.continues, std::back_inserter(progress.overtaken), &Key::image);
+        if (!are_notes_saved || (!options_.dry_run && !is_note(write) && !sender.send(write, takes_name))) {
+          progress.overtaken = listings_behind(writes, file);
           return false;
         }
         progress.outcome.add(write, file, survey_);
