@@ -59,8 +59,10 @@ class Folders:
 
 
 @pytest.fixture
-def turns(peer, client, new_descriptors):
+def turns(peer, client, new_descriptors, tmp_path, monkeypatch):
     """Yields numbers, each with new folders. Another file in each keeps --delete from doubting."""
+
+    monkeypatch.chdir(tmp_path)
 
     def each():
         for turn in itertools.count():

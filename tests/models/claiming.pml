@@ -7,7 +7,8 @@
  * it overrules. */
 
 /* -DBROKEN=RULE leaves a rule out. */
-mtype = {NONE, NOTES_ARE_CONDITIONAL, MARKED_IS_SENT_AGAIN, MARK_OUTLASTS_THE_PUT, RETURN_KEEPS_CLAIMS, ENDING_IS_READ_TWICE};
+mtype = {NONE, NOTES_ARE_CONDITIONAL, MARKED_IS_SENT_AGAIN, MARK_OUTLASTS_THE_PUT, RETURN_KEEPS_CLAIMS, ENDING_IS_READ_TWICE,
+         RETURN_IS_READ_TWICE};
 #ifndef BROKEN
 #define BROKEN NONE
 #endif
@@ -19,17 +20,21 @@ mtype = {NONE, NOTES_ARE_CONDITIONAL, MARKED_IS_SENT_AGAIN, MARK_OUTLASTS_THE_PU
 #define SYNCS 3
 #endif
 
-/* A note is a bit for each folder's claim, two marks, and the run that found the file gone. */
+/* A note is a bit for each folder's claim, two marks, the run that found the file gone, and whether its `since` is that
+ * of a replaced listing's return. */
 #define CLAIMS 7
 #define GONE 8
 #define RETURNING (BROKEN == RETURN_KEEPS_CLAIMS -> 0 : 16)
 #define RUN(number) ((number) << 5)
 #define ENDING (GONE | RUN(7))
+#define SINCE 256
+#define LASTING (CLAIMS | SINCE)
 #define ME (1 << _pid)
 
 mtype = {never_listed, live, ended};
 mtype record = never_listed;
-byte version, note, runs;
+short note;
+byte version, runs;
 /* The folders that may count on the listing. */
 byte served;
 /* The listing was replaced, and the syncs have --force. */
@@ -51,8 +56,9 @@ inline save_note() {
 
 active [FOLDERS] proctype folder() {
   mtype my_record;
-  byte my_version, my_note, wanted, run_number;
-  bool has_file;
+  short my_note, wanted;
+  byte my_version, run_number;
+  bool has_file, was_catalogued;
 idle:
   atomic { my_record = 0; my_version = 0; my_note = 0; wanted = 0; run_number = 0; has_file = false }
 end:
@@ -65,7 +71,7 @@ end:
   }
   /* A large sync reads all notes at its start, and a small one each after its record. */
   if
-  :: my_note = note; read_record()
+  :: was_catalogued = record == live; my_note = note; read_record()
   :: read_record(); my_note = note
   fi;
   goto confirm;
@@ -80,6 +86,8 @@ confirm:
     atomic { if :: version != my_version -> read_record(); goto confirm :: else fi }
   :: else
   fi;
+  if :: has_file && my_record == live && !was_catalogued && BROKEN != RETURN_IS_READ_TWICE -> my_note = note :: else fi;
+  was_catalogued = false;
   if
   :: has_file ->
     assert(my_record != ended || (my_note & GONE) || is_forced);
@@ -87,6 +95,7 @@ confirm:
     :: my_record != live || ((my_note & GONE) && BROKEN != MARKED_IS_SENT_AGAIN) ->
       wanted = ME | (BROKEN == MARK_OUTLASTS_THE_PUT && my_record == live -> 0 : my_note & ENDING) |
                (my_record == ended -> RETURNING : 0) |
+               (my_record == ended && !(my_note & GONE) -> SINCE : my_note & SINCE) |
                (my_record != ended || (my_note & RETURNING) -> my_note & CLAIMS : 0);
       save_note();
       MAY_BREAK_OFF;
@@ -101,12 +110,12 @@ confirm:
     :: else
     fi;
     if
-    :: my_note != (ME | (my_note & CLAIMS)) -> wanted = ME | (my_note & CLAIMS); save_note()
+    :: my_note != (ME | (my_note & LASTING)) -> wanted = ME | (my_note & LASTING); save_note()
     :: else
     fi;
     served = served | ME
   :: !has_file && my_record == live && (my_note & CLAIMS & ~ME) == 0 ->
-    wanted = GONE | RUN(run_number) | (my_note & RETURNING); save_note();
+    wanted = GONE | RUN(run_number) | (my_note & (RETURNING | SINCE)); save_note();
     MAY_BREAK_OFF;
     atomic {
       if
@@ -126,7 +135,7 @@ active proctype watch() {
     :: skip
     :: record = live; note = 1; served = 1
     :: record = ended; note = GONE
-    :: record = ended; is_forced = true
+    :: record = ended; note = 1; is_forced = true
     fi;
     has_begun = true
   }

@@ -174,12 +174,13 @@ TEST(Notes, ThatAreSavedDuringARestoreStand) {
   EXPECT_EQ(network.notes_at(), expected);
 }
 
-// Nothing if it was saved.
+constexpr std::optional<Failure::Kind> kSaved;
+
 Task<std::optional<Failure::Kind>> change_after(NoteNetwork* network, size_t peer, Duration wait, Note note) {
   co_await Sleep(network->world.clock(), wait);
   std::vector<Note> notes(1, note);
   const std::optional<Failure> failure = co_await network->node(peer).notes().put(notes, network->in(10s, peer));
-  co_return failure ? std::optional(failure->kind) : std::nullopt;
+  co_return failure ? std::optional(failure->kind) : kSaved;
 }
 
 TEST(Notes, OfTwoChangesOfOneValueExactlyOneIsSaved) {
@@ -194,7 +195,7 @@ TEST(Notes, OfTwoChangesOfOneValueExactlyOneIsSaved) {
       racers.push_back(change_after(&network, kOurs, 2ms + lead, {kKind, key, was + "a", was}));
       racers.push_back(change_after(&network, 0, 2ms, {kKind, key, was + "b", was}));
       const auto failures = network.world.run(when_all(network.world.clock(), std::move(racers)));
-      ASSERT_EQ(std::ranges::count(failures, std::nullopt), 1) << key;
+      ASSERT_EQ(std::ranges::count(failures, kSaved), 1) << key;
       ASSERT_EQ(std::ranges::count(failures, Failure::Kind::not_found), 1) << key;
       expected[key] += failures[0] ? "b" : "a";
     }
@@ -214,8 +215,8 @@ TEST(Notes, ThatAreChangedWhileHoldersDieLoseNoAcknowledgedChange) {
       racers.push_back(change_after(&network, kOurs, 0ms, {kKind, "a", was + mark, was}));
     }
     const auto failures = network.world.run(when_all(network.world.clock(), std::move(racers)));
-    ASSERT_EQ(std::ranges::count(failures, std::nullopt), 1);
-    const auto winner = static_cast<char>('a' + (std::ranges::find(failures, std::nullopt) - failures.begin()));
+    ASSERT_EQ(std::ranges::count(failures, kSaved), 1);
+    const auto winner = static_cast<char>('a' + (std::ranges::find(failures, kSaved) - failures.begin()));
     network.world.run_for(1min);
     EXPECT_EQ(network.notes_at(), Values({{"a", was + winner}}));
   }

@@ -94,6 +94,6 @@ void Holdings::end(Key key, Ending ending) {
   entry.ending = ending;
 }
 
-void Holdings::note(Key key, const std::optional<Note>& note) { edit(key).note = note; }
+void Holdings::note(Key key, const Note& note) { edit(key).note = note; }
 
 }  // namespace mosaic::app::client::sync

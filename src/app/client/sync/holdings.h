@@ -156,7 +156,8 @@ class Holdings {
   void put(Key key, Listing listing);
   void end(Key key, Ending ending);
   void mark_ended_withdrawn(Key key) { edit(key).ended_withdrawn = true; }
-  void note(Key key, const std::optional<Note>& note);
+  void note(Key key, const Note& note);
+  void forget_note(Key key) { edit(key).note.reset(); }
 
   bool operator==(const Holdings&) const = default;
 

@@ -108,7 +108,7 @@ bool Scout::explore(BatchWorker& worker, size_t position) {
   bool has_lookalike = false;
   for (const Page& page : file.pages) {
     survey_.read_note(worker.peer, {name, page.id});
-    survey_.confirm_if_replaced(worker.peer, {name, page.id});
+    survey_.confirm_note(worker.peer, {name, page.id});
     const std::vector<Entry> entries = survey_.of(page.id);
     // A note alone may be that of another sync, which is about to list it.
     is_known |= std::ranges::any_of(entries, &Entry::was_listed) || survey_.at({name, page.id}).note;

@@ -150,8 +150,10 @@ std::optional<Note> Survey::current_note(PeerClient& peer, Key key) const {
 
 void Survey::read_note_again(PeerClient& peer, Key key) {
   const std::optional<Note> note = current_note(peer, key);
-  if (const std::lock_guard lock(mutex_); note || holdings_.at(key).note) {
-    holdings_.note(key, note);
+  if (const std::lock_guard lock(mutex_); note) {
+    holdings_.note(key, *note);
+  } else if (holdings_.at(key).note) {
+    holdings_.forget_note(key);
   }
 }
 
@@ -188,7 +190,7 @@ void Survey::read_record_again(PeerClient& peer, ImageId image) {
   merge(image, record);
 }
 
-void Survey::confirm_if_replaced(PeerClient& peer, Key key) {
+void Survey::confirm_note(PeerClient& peer, Key key) {
   const auto seems_replaced = [](const Entry& entry) {
     return entry.ending == Ending::replaced && !entry.note.value_or(Note()).announces_ending();
   };
@@ -196,6 +198,10 @@ void Survey::confirm_if_replaced(PeerClient& peer, Key key) {
     before = version_of(key);
     read_note_again(peer, key);
     read_record_again(peer, key.image);
+  }
+  // The catalogue, which is read before the note, did not have it.
+  if (const Entry entry = at(key); entry.live && entry.live->state == Listing::State::unfinished) {
+    read_note_again(peer, key);
   }
 }
 

@@ -29,9 +29,9 @@ class Survey {
   void read_record(PeerClient& peer, ImageId image);
   void read_record_again(PeerClient& peer, ImageId image);
   void read_note_again(PeerClient& peer, Key key);
-  // An ending that its note does not announce keeps a file out. But another sync may have ended the listing or brought
-  // it back between the reads of the two. So they are read until they are of one moment.
-  void confirm_if_replaced(PeerClient& peer, Key key);
+  // Another sync may have ended the listing or brought it back between the reads of its note and its record. If those
+  // allow that, they are read again.
+  void confirm_note(PeerClient& peer, Key key);
   // A publish that broke off may have reached the record, and not yet the catalogue. Only its note leads there.
   void read_if_unfinished(PeerClient& peer, Key key);
   // As the network has it now. The survey stays as it is.

@@ -264,7 +264,7 @@ class Sync {
       }
       for (const NameTag name : names) {
         survey_.read_note_again(worker.peer, {name, image});
-        survey_.confirm_if_replaced(worker.peer, {name, image});
+        survey_.confirm_note(worker.peer, {name, image});
       }
     });
   }
