@@ -35,7 +35,7 @@ An entry's figures and names are those of its day. The current figures are in [P
 | subject | entries |
 | --- | --- |
 | publishing | [records and clean-up](records-and-clean-up.md), [postings that outlived their image](leftover-postings.md), [filing](filing.md), [what a publish costs](publish-cost.md), [replacing and amending](replacing-and-amending.md), [room for listings](room-for-listings.md), [profiles and dates](profiles-and-dates.md) |
-| syncing | [what starts and syncs remember](settings-and-syncs.md) → [a sync as a plan](sync-as-a-plan.md), [notes](notes.md), [after an upgrade](sync-after-an-upgrade.md), [deleting](deleting-in-a-sync.md), [what a sync reads](what-a-publish-reads.md), [refusals in place of guesses](refusing-in-a-sync.md), [stories in place of networks](sync-stories.md) |
+| syncing | [what starts and syncs remember](settings-and-syncs.md) → [a sync as a plan](sync-as-a-plan.md), [notes](notes.md), [conditional notes](conditional-notes.md), [after an upgrade](sync-after-an-upgrade.md), [deleting](deleting-in-a-sync.md), [what a sync reads](what-a-publish-reads.md), [refusals in place of guesses](refusing-in-a-sync.md), [stories in place of networks](sync-stories.md) |
 | the web | [pictures from URLs](pictures-from-the-web.md), [fetching safely](fetching-safely.md), [the public port](public-port.md), [what the page sends](page-writes.md), [the report of copies](report-of-copies.md), [filters, and a site of one's own](filters.md) |
 | backups | [of a running network](online-backups.md), [what one catches](what-a-backup-catches.md), [blocks](blocks-in-backups.md), [merging records](merging-records.md), [stamps and ranks](stamps.md) |
 

@@ -1,8 +1,17 @@
-# Racing first syncs can lose a claim (open)
+# Racing syncs lost claims, and listings
 
-**This is a loss.** Two first syncs of the same pictures, from two folders or manifests, write at the same moment. One's claim on a listing can then be missing, so the other's `--delete` removes a listing that the first still has.
+**How it showed.** Two first syncs of the same pictures, from two folders or manifests, wrote at the same moment. One's `--delete` later removed a listing that the other still had, in 2 to 8% of the runs on crowded cores.
 
-`test_of_two_first_syncs_at_once_neither_loses_its_claim` showed it by accident. Its proxy held only the first write while the rival ran, and let the others race. On crowded cores it failed in 2 of 24 runs at 2d20f1ec, and in 2 of 64 at 1015d1dd.
-The proxy now holds every write, as its name says, so **no test plays the race.** To show it, take the lock out of `before_first_write` in `tests/end_to_end/proxy.py`, and run 64 copies of that test at once.
+**The order of writes.** `f` reads the record, which has no listing. `g` saves its note and its [receipt](two-first-syncs-lose-a-claim.md). `f` reads that note, takes the picture for a stranger, and plans it from empty holdings.
+Its note then has only its own claim, and since it has seen `g`'s, it deletes that receipt too.
 
-The order of writes that loses the claim is not traced. Once it is, a proxy can force it, and that should be the test.
+**The kind.** A note was read, changed and written whole. Running one sync whole before each request of another showed more of it: 8 of the 10 cases of `test_racing_syncs.py` failed, and the other two are mirror images of failing ones.
+
+| the race | what was lost |
+| --- | --- |
+| two folders list a new, a deleted or a replaced picture | a claim, so a later `--delete` took the listing |
+| a folder joins a listing while another deletes or renames its file | the listing, with exit code 0. If the joiner's note came last, the ending looked like a replacement, so the file stayed out for good, and its texts were gone |
+
+**Fix.** [A note is saved only over the one that was read](../conditional-notes.md). A sync that is overtaken reads again and plans anew, as it did for listings.
+
+**Tests.** `test_racing_syncs.py`, and `tests/models/claiming.pml`. The order above is the second turn of `test_two_syncs_that_list_one_picture_both_claim_it[new-slow]`.

@@ -19,6 +19,6 @@
 **What remains.** `--replace` reads no receipts, and version 0.5.0 writes none. We had expected it to end an earlier scan that the other folder still has.
 It does, but so it does without any race: a listing belongs to the folder that synced it last, as the manual says, or else a moved folder could replace nothing.
 What the race does change is a rescan in the folder that lost its claim. Unless that has synced in between, the rescan gets none of the earlier scan's texts, which stays listed with them.
-That case of `test_a_rescan_in_the_folder_that_synced_first_gets_the_texts` is expected to fail.
+[Conditional notes](../conditional-notes.md) have since ended that, and `test_a_rescan_in_the_folder_that_synced_first_gets_the_texts` passes.
 
 **Test.** `test_of_two_first_syncs_at_once_neither_loses_its_claim`, whose two cases failed before.
