@@ -41,11 +41,15 @@ class Folders:
         turns, results = itertools.count(), []
 
         def run(command, url):
-            done = mosaic("publish", *command, "--jobs", "1", "--json", "--peer", url, token=self.peer.token, check=False)
+            done = mosaic(
+                "publish", *command, "--jobs", "1", "--json", "--peer", url, token=self.peer.token, check=False
+            )
             results.append((command, done))
 
         def answer(request):
-            is_about_it = self.image in request.target or (request.method == "PUT" and self.image in request.body.decode())
+            is_about_it = self.image in request.target or (
+                request.method == "PUT" and self.image in request.body.decode()
+            )
             if is_about_it and next(turns) == turn:
                 run(quick, self.peer.url)
             return request.send_to(self.peer)

@@ -132,7 +132,8 @@ Rejected not_listed(const InputFile& file, const Json& counts) {
 // Returns whether --delete has ended that listing.
 bool erase_texts_if_deleted(PeerClient& peer, const sync::Entry& entry) {
   const auto erase = [](sync::Note& note) { note.texts_when_gone = {}; };
-  return entry.ending == sync::Ending::replaced && sync::change_note(peer, entry.key, erase).value_or(sync::Note()).is_gone;
+  return entry.ending == sync::Ending::replaced &&
+         sync::change_note(peer, entry.key, erase).value_or(sync::Note()).is_gone;
 }
 
 // Once a listing has ended, only its note can keep the thumbnail from returning.

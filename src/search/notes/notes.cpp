@@ -55,6 +55,16 @@ dht::Batch probe_of(dht::Key key, std::string_view offers) {
   return probe;
 }
 
+// False if the guard has refused it, or the epoch of `taken` is over.
+Task<Outcome<bool>> write_in_epoch(dht::Dht* dht, dht::Batch notes, dht::Version taken, WriteLimit limit) {
+  if (!limit.is_awaited()) {
+    co_return abandoned();
+  }
+  const dht::WriteOptions options{.deadline = limit.deadline, .only_in_epoch = dht::epoch_of(taken)};
+  const dht::WriteResult written = co_await dht->write(std::move(notes), options);
+  co_return written.status == Status::busy ? Outcome<bool>(not_saved("the notes")) : Outcome<bool>(is_saved(written));
+}
+
 std::optional<Failure> check_limits(const std::vector<Note>& notes) {
   const auto is_too_large = [](const Note& note) {
     return note.kind.size() > Note::kMaxKindBytes || note.key.size() > Note::kMaxKeyBytes ||
@@ -168,19 +178,15 @@ Task<Outcome<size_t>> Notes::save_together(dht::Key key, Drafts drafts, WriteLim
       }
       continue;
     }
-    if (!limit.is_awaited()) {
-      co_return abandoned();
-    }
     dht::Batch batch;
     for (const auto& [name, draft] : drafts) {
       batch.add({key, name, asked.version, draft.sealed});
     }
-    const dht::WriteOptions options{.deadline = limit.deadline, .only_in_epoch = dht::epoch_of(asked.version)};
-    const dht::WriteResult written = co_await dht_.write(std::move(batch), options);
-    if (written.status == Status::busy) {
-      co_return not_saved("the notes");
+    const Outcome<bool> has_passed = co_await write_in_epoch(&dht_, std::move(batch), asked.version, limit);
+    if (!has_passed) {
+      co_return has_passed.failure();
     }
-    if (written.status == Status::saved && written.refusals.empty()) {
+    if (*has_passed) {
       break;
     }
   }
@@ -220,20 +226,16 @@ Task<Outcome<size_t>> Notes::save_if_unchanged(dht::Key key, Draft draft, WriteL
     if (seen.value != note.was) {
       co_return note.value.empty() ? Outcome<size_t>(size_t{1}) : changed_note();
     }
-    if (!limit.is_awaited()) {
-      co_return abandoned();
-    }
     if (NoteRank::of(draft.sealed) <= seen.rank) {
       draft.sealed = draft.sealer->seal(note, seen.rank.stamp + 1);
     }
     dht::Batch batch;
     batch.add({key, bytes_of(name), version_to_follow(seen.version, asked.version), draft.sealed});
-    const dht::WriteOptions options{.deadline = limit.deadline, .only_in_epoch = dht::epoch_of(asked.version)};
-    const dht::WriteResult written = co_await dht_.write(std::move(batch), options);
-    if (written.status == Status::busy) {
-      co_return not_saved("the notes");
+    const Outcome<bool> has_passed = co_await write_in_epoch(&dht_, std::move(batch), asked.version, limit);
+    if (!has_passed) {
+      co_return has_passed.failure();
     }
-    if (is_saved(written)) {
+    if (*has_passed) {
       co_return size_t{1};
     }
     seen = {};

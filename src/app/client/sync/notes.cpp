@@ -280,9 +280,9 @@ bool NoteBatch::save(PeerClient& peer) {
   while (!notes_.empty()) {
     const auto first = notes_.end() - static_cast<ptrdiff_t>(std::min(notes_.size(), kNotesAtOnce));
     if (!save_unless_overtaken(peer, {.method = "PUT",
-               .target = "/v1/notes",
-               .content_type = "application/json",
-               .body = Json{{"notes", std::vector(first, notes_.end())}}.dump()})) {
+                                      .target = "/v1/notes",
+                                      .content_type = "application/json",
+                                      .body = Json{{"notes", std::vector(first, notes_.end())}}.dump()})) {
       return false;
     }
     notes_.erase(first, notes_.end());

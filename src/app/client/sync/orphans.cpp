@@ -472,15 +472,16 @@ class Orphans {
     std::vector<Fate> fates(orphans_.size());
     size_t overtaken = 0;
     workers_.for_each(
-        orphans_.size(),
-        [&](BatchWorker& worker, size_t n) { fates[n] = give_up(worker.peer, orphans_[n]); },
+        orphans_.size(), [&](BatchWorker& worker, size_t n) { fates[n] = give_up(worker.peer, orphans_[n]); },
         [&](size_t n) {
           Json& listing = batch.summary()["gone"][n];
           listing["removed"] = fates[n] == Fate::ended;
           const bool may_go = orphans_[n].doubt.is_null();
           overtaken += fates[n] == Fate::overtaken ? 1 : 0;
           if (!workers_.options().json) {
-            const char* verb = fates[n] == Fate::ended ? "removed" : may_go && options_.dry_run ? "would remove" : "keeps";
+            const char* verb = fates[n] == Fate::ended      ? "removed"
+                               : may_go && options_.dry_run ? "would remove"
+                                                            : "keeps";
             fmt::print("{} {}  {}{}\n", verb, shown(listing["id"]), describe_listing(listing),
                        may_go ? "" : ": " + shown(listing["message"]));
           }

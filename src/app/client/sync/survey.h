@@ -45,7 +45,8 @@ class Survey {
   uint64_t run_number() const { return run_number_; }
   // The first batch also takes that number, and all others wait for it.
   bool save(PeerClient& peer, NoteBatch& notes);
-  // Saves each only over the note that the survey has, which stays as it is. False if another has taken that one's place.
+  // Saves each only over the note that the survey has, which stays as it is. False if another has taken that one's
+  // place.
   bool save_unless_changed(PeerClient& peer, const std::map<Key, Note>& notes, const NoteBatch& beside = {});
   void save_run_of(PeerClient& peer, Trouble trouble, Collection collection, uint64_t number);
   void note_saved(const Write& write);

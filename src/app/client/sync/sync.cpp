@@ -339,7 +339,8 @@ class Sync {
       return std::ranges::count(stage, Write::Kind::note, &Write::kind) == std::ssize(stage);
     };
     return run_.is_alone && run_.replace && file.has_chosen_name() && file.naming != Naming::name_column &&
-           file.pages.size() == 1 && plan.doubts.empty() && std::ranges::all_of(plan.stages | std::views::drop(1), has_only_notes);
+           file.pages.size() == 1 && plan.doubts.empty() &&
+           std::ranges::all_of(plan.stages | std::views::drop(1), has_only_notes);
   }
 
   // If not, its result depends on what becomes of the others.
