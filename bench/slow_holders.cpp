@@ -8,10 +8,10 @@
 #include <algorithm>
 #include <cmath>
 #include <deque>
-#include <random>
 #include <ranges>
 
 #include "tests/simulator/slowness.h"
+#include "tests/simulator/stress/hosts.h"
 #include "tests/simulator/stress/trial.h"
 
 namespace mosaic::simulator {
@@ -24,35 +24,6 @@ struct Options {
   // How long each victim stays one, or 0 for good.
   int turn_seconds = 60;
   double load = 1;
-};
-
-// A virtual machine whose host takes a share of its time. Datagrams wait for that out of its peers' sight.
-class Theft {
- public:
-  explicit Theft(uint64_t seed) : random_(seed) {}
-
-  void set_starved(bool is_starved) { is_starved_ = is_starved; }
-
-  // REQUIRES: `now` never goes back.
-  Duration wait_at(Time now) {
-    for (ends_ = std::max(ends_, now - 1s); ends_ <= now;) {
-      const auto [shortest, share] = is_starved_ ? std::pair(10.0ms, 0.5) : std::pair(1.0ms, 0.05);
-      const auto mean = shortest * kPower / (kPower - 1);
-      begins_ = ends_ + floor<Duration>(mean * (1 - share) / share * std::exponential_distribution()(random_));
-      const double chance = std::uniform_real_distribution(1e-3, 1.0)(random_);
-      ends_ = begins_ + floor<Duration>(shortest * std::pow(chance, -1 / kPower));
-    }
-    return now >= begins_ ? ends_ - now : 0us;
-  }
-
- private:
-  // The chance of a longer stall falls with this power of its length.
-  static constexpr double kPower = 1.8;
-
-  simulated::SeededRandom random_;
-  bool is_starved_ = false;
-  Time begins_;
-  Time ends_;
 };
 
 const std::map<std::string, Slowness>& slownesses() {
@@ -165,13 +136,15 @@ class Bench {
     while (is_victim(machine)) {
       machine = random_.below(peers_on_.size());
     }
-    thefts_[machine].set_starved(ailment == "starved");
+    if (ailment == "starved") {
+ thefts_[machine].set(0.5, 10ms);
+}
     victims_.push_back(
         {machine, std::make_unique<SlowSpell>(trial_.world, peers_on_[machine], slownesses().at(ailment))});
   }
 
   void cure_first() {
-    thefts_[victims_.front().machine].set_starved(false);
+    thefts_[victims_.front().machine].set(Theft::kUsualShare, Theft::kUsualStall);
     victims_.pop_front();
   }
 

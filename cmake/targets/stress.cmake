@@ -1,6 +1,6 @@
 # Simulated networks under slow peers, overload and partitions: a program for any size, and tests of some.
-add_library(mosaic_stress STATIC tests/simulator/stress/rows.cpp tests/simulator/stress/traffic.cpp
-                                 tests/simulator/stress/trial.cpp)
+add_library(mosaic_stress STATIC tests/simulator/stress/hosts.cpp tests/simulator/stress/rows.cpp
+                                 tests/simulator/stress/traffic.cpp tests/simulator/stress/trial.cpp)
 target_link_libraries(mosaic_stress PUBLIC mosaic_simulator)
 
 add_executable(mosaic-stress tests/simulator/stress/main.cpp)
@@ -16,3 +16,6 @@ gtest_discover_tests(stress_tests TEST_PREFIX stress_ DISCOVERY_MODE PRE_TEST PR
 
 add_executable(slow_holders bench/slow_holders.cpp)
 target_link_libraries(slow_holders PRIVATE mosaic_stress)
+
+add_executable(starved_hosts bench/starved_hosts.cpp)
+target_link_libraries(starved_hosts PRIVATE mosaic_stress)
