@@ -10,6 +10,7 @@
 #include <random>
 #include <ranges>
 
+#include "dht/directory/directory.h"
 #include "dht/juries/hearings.h"
 #include "tests/simulator/stress/hosts.h"
 
@@ -22,11 +23,14 @@ constexpr double kMostTheft = 0.65;
 constexpr double kStarvedFrom = 1.0 / 3;
 constexpr Duration kThievesStay = 180s;
 constexpr int kSecondsOfOnset = 20;
+constexpr double kFlood = 3;
+constexpr int kSecondsToCalm = 5;
 
 struct Options {
   TrialOptions trial{.peers = 512, .machines = 64, .round_trip = 2ms};
   int seconds = 120;
   double load = 1;
+  int flood_seconds = 0;
 };
 
 // Sums over all peers.
@@ -42,6 +46,12 @@ class Bench {
 
   void measure() {
     run(kSecondsOfOnset);
+    if (options_.flood_seconds > 0) {
+      trial_.traffic.set_rates(trial_.usual_rates() * options_.load * kFlood);
+      run(options_.flood_seconds);
+      trial_.traffic.set_rates(trial_.usual_rates() * options_.load);
+      run(kSecondsToCalm);
+    }
     requests_.clear();
     const Counts before = counts();
     const double queued_seconds = run(options_.seconds);
@@ -50,6 +60,11 @@ class Bench {
     check(trial_.traffic.wrong_answers().empty(), "no answer is wrong");
     for (const auto& [name, count] : before) {
       grown[name] -= count;
+    }
+    for (size_t second = 0; second < seconds_.size() && options_.trial.prints_timeline; ++second) {
+      const Trial::Service served = trial_.service(Request::Kind::publish, {seconds_[second].first});
+      fmt::print("{:>3} s: {:>2} of {} publishes, p50 {:4.0f} ms{}\n", second, served.times.size(), served.asked,
+                 served.milliseconds_at(0.5), seconds_[second].second);
     }
     print("searches", Request::Kind::search, true);
     print("  without starved machines", Request::Kind::search, false);
@@ -79,27 +94,55 @@ class Bench {
     const double kept = std::exp(-1.0s / kThievesStay);
     double queued_seconds = 0;
     for (int second = 0; second < seconds; ++second) {
-      std::string deep_queues;
+      bool has_deep_queue = false;
       for (size_t machine = 0; double& luck : bad_luck_) {
         luck = (kept * luck) + (std::sqrt(1 - (kept * kept)) * draw());
         hosts_.set_stolen(machine, std::min(kMedianTheft * std::exp(kSpreadOfTheft * luck), kMostTheft));
-        if (const Duration queue = hosts_.queue(machine); queue > 500ms) {
-          deep_queues += fmt::format(" {} ({:.0f}%): {} ms;", machine, 100 * hosts_.stolen(machine), queue / 1ms);
-        }
-        ++machine;
+        has_deep_queue |= hosts_.queue(machine++) > 500ms;
       }
-      queued_seconds += deep_queues.empty() ? 0 : 1;
+      queued_seconds += has_deep_queue ? 1 : 0;
+      const std::string queues = options_.trial.prints_timeline ? describe_queues() : "";
       const size_t first = trial_.traffic.requests().size();
-      trial_.run(1s);
+      const Time began = trial_.world.now();
+      trial_.world.run_for(1s);
+      seconds_.emplace_back(Spell{began, began + 1s}, queues);
       for (const Request& request : trial_.traffic.requests() | std::views::drop(first)) {
         requests_.emplace_back(&request, hosts_.stolen(trial_.cluster.machine_of(request.peer)) > kStarvedFrom);
       }
-      if (options_.trial.prints_timeline) {
-        fmt::print("{:>4} s: suspended {};{}\n", second, trial_.counters_at(trial_.world.now()).suspended_holders,
-                   deep_queues);
-      }
     }
     return queued_seconds;
+  }
+
+  // With how many of the machine's peers writes still wait for, and how many the quickest machine knows to be out.
+  std::string describe_queues() {
+    std::set<dht::PeerId> awaited;
+    for (Peer& peer : trial_.cluster.peers()) {
+      for (const dht::RangeStatus& range : peer.node->dht().status().ranges) {
+        if (range.role == "serving" && hosts_.queue(trial_.cluster.machine_of(peer.number)) == 0s) {
+          std::ranges::transform(range.serving, std::inserter(awaited, awaited.end()), &dht::PeerInfo::id);
+          std::ranges::transform(range.filling, std::inserter(awaited, awaited.end()), &dht::PeerInfo::id);
+        }
+      }
+    }
+    const dht::Directory& known =
+        trial_.cluster.peer(std::ranges::min_element(bad_luck_) - bad_luck_.begin()).node->dht().directory();
+    std::string text;
+    for (size_t machine = 0; machine < bad_luck_.size(); ++machine) {
+      size_t holding = 0;
+      size_t out = 0;
+      Duration grade{};
+      for (size_t number = machine; number < options_.trial.peers; number += bad_luck_.size()) {
+        const dht::PeerId id = trial_.cluster.peer(number).node->dht().directory().self().id;
+        holding += awaited.count(id);
+        out += known.is_out(id) ? 1 : 0;
+        grade = known.grades().lag_of(id);
+      }
+      if (hosts_.queue(machine) > 100ms) {
+        text += fmt::format(" | {} ({:.0f}%): queue {}, grade {}, {} in, {} out", machine, 100 * hosts_.stolen(machine),
+                            hosts_.queue(machine) / 1ms, grade / 1ms, holding, out);
+      }
+    }
+    return text;
   }
 
   Counts counts() {
@@ -145,6 +188,7 @@ class Bench {
   // By machine, in standard deviations.
   std::vector<double> bad_luck_;
   std::vector<Asked> requests_;
+  std::vector<std::pair<Spell, std::string>> seconds_;
 };
 
 int run(int argc, char** argv) {
@@ -155,6 +199,7 @@ int run(int argc, char** argv) {
   app.add_option("--machines", options.trial.machines)->check(CLI::PositiveNumber);
   app.add_option("--seconds", options.seconds, "That are counted, after 20 that are not")->check(CLI::PositiveNumber);
   app.add_option("--load", options.load, "Times the usual")->check(CLI::PositiveNumber);
+  app.add_option("--flood-seconds", options.flood_seconds, "Of three times that, which end 5 s before the count");
   app.add_option("--seed", options.trial.seed);
   app.add_flag("--timeline", options.trial.prints_timeline, "Prints the deep queues of each second");
   app.add_flag("--verbose", options.trial.verbose, "Prints the peers' logs");
