@@ -137,8 +137,8 @@ class Bench {
       machine = random_.below(peers_on_.size());
     }
     if (ailment == "starved") {
- thefts_[machine].set(0.5, 10ms);
-}
+      thefts_[machine].set(0.5, 10ms);
+    }
     victims_.push_back(
         {machine, std::make_unique<SlowSpell>(trial_.world, peers_on_[machine], slownesses().at(ailment))});
   }

@@ -17,7 +17,6 @@
 namespace mosaic::simulator {
 namespace {
 
-constexpr double kMedianTheft = 0.13;
 constexpr double kSpreadOfTheft = 0.75;
 constexpr double kMostTheft = 0.65;
 constexpr double kStarvedFrom = 1.0 / 3;
@@ -30,6 +29,7 @@ struct Options {
   TrialOptions trial{.peers = 512, .machines = 64, .round_trip = 2ms};
   int seconds = 120;
   double load = 1;
+  double median_theft = 0.13;
   int flood_seconds = 0;
 };
 
@@ -97,7 +97,7 @@ class Bench {
       bool has_deep_queue = false;
       for (size_t machine = 0; double& luck : bad_luck_) {
         luck = (kept * luck) + (std::sqrt(1 - (kept * kept)) * draw());
-        hosts_.set_stolen(machine, std::min(kMedianTheft * std::exp(kSpreadOfTheft * luck), kMostTheft));
+        hosts_.set_stolen(machine, std::min(options_.median_theft * std::exp(kSpreadOfTheft * luck), kMostTheft));
         has_deep_queue |= hosts_.queue(machine++) > 500ms;
       }
       queued_seconds += has_deep_queue ? 1 : 0;
@@ -200,6 +200,7 @@ int run(int argc, char** argv) {
   app.add_option("--seconds", options.seconds, "That are counted, after 20 that are not")->check(CLI::PositiveNumber);
   app.add_option("--load", options.load, "Times the usual")->check(CLI::PositiveNumber);
   app.add_option("--flood-seconds", options.flood_seconds, "Of three times that, which end 5 s before the count");
+  app.add_option("--median-theft", options.median_theft)->check(CLI::Range(0.01, kMostTheft));
   app.add_option("--seed", options.trial.seed);
   app.add_flag("--timeline", options.trial.prints_timeline, "Prints the deep queues of each second");
   app.add_flag("--verbose", options.trial.verbose, "Prints the peers' logs");

@@ -56,6 +56,8 @@ inline constexpr Duration kQueueOnTrial = 200ms;
 // ranges have three copies meanwhile and a brief pause can count as a relapse.
 inline constexpr std::array<Duration, 4> kProbations = {2s, 8s, 32s, 64s};
 inline constexpr Duration kRelapseWithin = 1min;
+// A holder whose line has failed stays out for as long as it lags, up to this. Each relapse holds up every publish.
+inline constexpr Duration kStarvedFor = 5min;
 // On time for this long, a peer counts as keeping up.
 inline constexpr Duration kSteadyAfter = 8s;
 // By then a holder that only stalled is back, so among teams a stand-in copies nothing until then.
@@ -66,6 +68,7 @@ inline constexpr Duration kReprieve = 100s;
 inline constexpr Duration kLatestReprieve = 13min;
 
 static_assert(kQueueOnTrial < kLateAfter, "whoever may return is not late");
+static_assert(kStarvedFor < kLatestReprieve, "lagging alone does not get a holder replaced");
 static_assert(kProbations.back() * 3 / 2 < kReprieve, "the longest probation can be served");
 
 // Silence.

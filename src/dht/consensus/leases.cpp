@@ -118,8 +118,13 @@ void Leases::choose_margin() {
     round_trip = std::max(round_trip, known.heard > last_beat_ - kListenFor ? known.round_trip : 0s);
   }
   const bool has_queues = neighbours_.has_queues() || neighbours_.is_busy(last_beat_);
-  margin_ = has_queues ? kLease : std::min(kLeastMargin + (2 * round_trip) + for_delays_, kLease);
+  const Duration needed = has_queues ? kLease : std::min(kLeastMargin + (2 * round_trip) + for_delays_, kLease);
+  margin_ = is_passed_over() ? kLeastMargin : needed;
 }
+
+// Readers avoid such a holder, so its lease is worth little. It is the likeliest to be suspended, and every publish
+// then waits for that lease to end.
+bool Leases::is_passed_over() const { return context_.directory.grades().lag_of(context_.self) > 0us; }
 
 // The end of an unasked promise lies a beat further from the holder's last sign of life. A majority's is the earliest
 // of the four, so in a team each holder calls somebody: the lowest calls all, and the others call in a ring.
@@ -184,7 +189,7 @@ Time Leases::short_from(const Replica& replica) const {
   const Time old_from = replica.lease_until() - kTrustedLease + std::min(usual_age, kListenFor);
   // Once the end has passed, the next beat is soon enough.
   const Duration left = replica.lease_end() - context_.rpc.shared_clock().now();
-  return left > 0s && replica.dates_promises() && margin_ < kLease
+  return left > 0s && replica.dates_promises() && margin_ < kLease && !is_passed_over()
              ? std::min(old_from, context_.now() + left - neighbours_.stretch(kRenewBeforeEnd))
              : old_from;
 }

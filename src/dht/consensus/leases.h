@@ -48,6 +48,7 @@ class Leases {
   // Whether this peer is the one that calls, and promises unasked.
   bool calls(const Config& config, Incarnation other);
   void choose_margin();
+  bool is_passed_over() const;
   // Whether the member's next heartbeat can be relied on to renew its promise in time.
   bool can_listen_to(const Replica& replica, size_t member) const;
   void claim(Round& round, Replica& replica, transport::Contact to);

@@ -11,6 +11,10 @@
 
 namespace mosaic::dht {
 
+// From the first a machine stalls often, or a queue has just begun. From the second it has a standing one.
+inline constexpr Duration kLagOfStalls = 10ms;
+inline constexpr Duration kLagOfAQueue = 50ms;
+
 class Grades final : private transport::Rider {
  public:
   Grades(const Clock& clock, transport::Rpc& rpc, const PeerTable& peers);

@@ -70,7 +70,7 @@ void Poll::send(std::span<const Jury> juries, bool to_all_voters, std::optional<
     const JuryList::Voters voters = context_.list.voters_of(jury);
     for (size_t place = 0; const JuryVoter& voter : voters.peers) {
       const bool is_needed = to_all_voters || place < voters.majority;
-      const bool is_spare = place++ < voters.majority + kSpareVoters && context_.list.lag_of(voter) == 0us;
+      const bool is_spare = place++ < voters.majority + kSpareVoters && context_.list.lag_of(voter) < kLagOfAQueue;
       if ((is_needed || is_spare) && std::ranges::count(count.asked, voter.contact.incarnation) == 0) {
         count.asked.push_back(voter.contact.incarnation);
         messages.try_emplace(voter.contact.incarnation, voter, matter_)

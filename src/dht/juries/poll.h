@@ -40,7 +40,7 @@ class Poll : public std::enable_shared_from_this<Poll> {
   // Jurors that give this time or a later one are not counted.
   void count_only_before(Duration time) { bar_ = time; }
 
-  // Asks a majority of each jury's voters and two that are not slow, and later any new ones that their replies name.
+  // Asks a majority of each jury's voters and two that have no queue, and later any new ones that their replies name.
   void summon(std::span<const Jury> juries);
   // Asks all voters that have not been counted, of the juries that have not answered.
   // With `odds`, the retry account pays for each message.

@@ -71,6 +71,7 @@ RangeVerdict judge(const Config& config, std::span<const Time> known_since, cons
         .on_time = known.on_time_for(now),
         .kept_up_at = known.kept_up_at,
         .has_bad_line = known.line_failed_at > now - kRelapseWithin,
+        .is_starved = member.suspended && known.line_failed_at > now - kStarvedFor && evidence.lags(member.peer),
     });
     if (member.holds()) {
       verdict.holders_unheard = std::min(verdict.holders_unheard, verdict.members.back().unheard);

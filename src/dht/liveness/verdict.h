@@ -2,6 +2,7 @@
 // promised rests on it. See journal/fences.md.
 #pragma once
 
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -15,6 +16,8 @@ struct Evidence {
   Time now;
   Duration running_for = Duration::max();
   Duration congestion{};
+  // Whether a member's own grade says that it keeps stalling.
+  std::function<bool(const PeerInfo&)> lags = [](const PeerInfo&) { return false; };
 };
 
 struct Standing {
@@ -31,6 +34,8 @@ struct Standing {
   Time kept_up_at{};
   // Its line has lately failed, and may only be clear for want of load.
   bool has_bad_line = false;
+  // It failed some minutes ago at most, and the member still lags. Writes would bring the queue back.
+  bool is_starved = false;
 };
 
 struct RangeVerdict {

@@ -20,7 +20,6 @@ constexpr Duration kWatchInterval = 100ms;
 // The next holder is asked after this long. An inquiry stays open for longer than a new epoch takes.
 constexpr Duration kInquiryGap = 500ms;
 constexpr Duration kInquiryTime = 6s;
-constexpr Duration kShortQueue = 10ms;
 constexpr Duration kLongestQueueAwaited = 1500ms;
 constexpr size_t kMaxKeysInInquiry = 16;
 constexpr size_t kMaxSilences = 1024;
@@ -40,7 +39,12 @@ Duration known_queue(const Directory& directory, const Detours::Errand& errand) 
       lag = std::max(lag, grades.lag_of(holder));
     }
   }
-  return grades.do_many_machines_lag(kShortQueue) ? std::min(lag, kLongestQueueAwaited) : 0s;
+  return grades.do_many_machines_lag(kLagOfStalls) ? std::min(lag, kLongestQueueAwaited) : 0s;
+}
+
+// Such a first holder has often been suspended already, and would be the last to say so.
+bool has_queue(const Directory& directory, const PeerInfo& holder) {
+  return directory.grades().lag_of(holder) >= kLagOfAQueue;
 }
 
 }  // namespace
@@ -68,9 +72,10 @@ struct Detours::Trip {
 Detours::Detours(Context& context, OnOverdue on_overdue) : context_(context), on_overdue_(std::move(on_overdue)) {
   context_.rpc.serve(method::kInquiry, [this](transport::Request request) {
     if (wire::Inquiry inquiry; inquiry.ParseFromString(request.body)) {
-      // One that asks about another holder is the first, and judges for itself.
-      if (!inquiry.led_keys().empty()) {
-        on_overdue_(from_wire(inquiry.about()).incarnation, inquiry.unheard());
+      // One that asks about another holder is the first, and judges for itself. A known queue is asked about at once.
+      const PeerInfo holder = from_wire(inquiry.about());
+      if (!inquiry.led_keys().empty() && (inquiry.unheard() || !has_queue(context_.directory, holder))) {
+        on_overdue_(holder.incarnation, inquiry.unheard());
       }
       tasks_.spawn(take_inquiry({std::move(inquiry), context_.now() + kInquiryTime, std::move(request.reply)}));
     }
@@ -99,7 +104,8 @@ Task<std::optional<transport::Reply>> Detours::call(Errand errand, std::string b
                                      }
                                      trip.outcome.set(std::move(reply));
                                    });
-  const Duration patience = silences_.contains(holder) ? 0s : options.expected_hold + kSilence;
+  const bool asks_at_once = !trip.errand.led_keys.empty() && has_queue(context_.directory, trip.errand.holder);
+  const Duration patience = silences_.contains(holder) || asks_at_once ? 0s : options.expected_hold + kSilence;
   trip.timer.set(trip.began + patience, [this, &trip] { watch(trip); });
   co_return co_await trip.outcome.future();
 }
@@ -126,26 +132,29 @@ void Detours::watch(Trip& trip) {
   if (is_overdue) {
     on_overdue_(errand.holder.incarnation, trip.is_unheard());
   }
+  const bool has_question = is_overdue
+                                ? is_parcel || trip.is_unheard()
+                                : is_parcel && trip.inquiries.empty() && has_queue(context_.directory, errand.holder);
   if (trip.is_unheard() && silence.go_between && silence.go_between != trip.go_between) {
     take_detour(trip, *silence.go_between);
-  } else if (is_overdue && (is_parcel || trip.is_unheard()) && now >= silence.next_inquiry) {
-    inquire(trip, silence);
+  } else if (has_question && now >= silence.next_inquiry) {
+    inquire(trip, silence, is_overdue && trip.is_unheard());
   }
 }
 
-void Detours::inquire(Trip& trip, Silence& silence) {
+void Detours::inquire(Trip& trip, Silence& silence, bool is_silent) {
   const Errand& errand = trip.errand;
   std::vector<PeerInfo> others = context_.directory.route(errand.key).value_or(Route{}).holders;
   std::erase_if(others, [&](const PeerInfo& other) { return other.id == errand.holder.id || other == context_.self; });
   // If everyone is late, this holder is not to blame.
-  const bool stands_out = trip.is_unheard() && last_timely_reply_ > trip.began && silence.inquiries < others.size();
+  const bool stands_out = is_silent && last_timely_reply_ > trip.began && silence.inquiries < others.size();
   if (trip.inquiries.size() >= others.size() || !context_.rpc.retries().spend(stands_out ? Odds::best : Odds::poor)) {
     return;
   }
   silence.next_inquiry = context_.now() + kInquiryGap;
   wire::Inquiry inquiry;
   *inquiry.mutable_about() = to_wire(errand.holder);
-  inquiry.set_unheard(trip.is_unheard());
+  inquiry.set_unheard(is_silent);
   for (const Key key : std::span(errand.led_keys).first(std::min(errand.led_keys.size(), kMaxKeysInInquiry))) {
     inquiry.add_led_keys(static_cast<uint64_t>(key));
   }
@@ -175,9 +184,9 @@ void Detours::take_detour(Trip& trip, const PeerInfo& go_between) {
   const transport::CallOptions options{.timeout = trip.began + errand.timeout - context_.now(),
                                        .expected_hold = errand.usual_hold};
   // A queue on the line looks like a broken path, and a second copy would only lengthen it.
-  const bool has_queue =
+  const bool is_queued =
       context_.rpc.is_congested() || context_.directory.grades().lag_of(errand.holder) >= kSilence / 2;
-  if (!body || options.timeout <= 0s || has_queue || !context_.rpc.retries().spend(Odds::best)) {
+  if (!body || options.timeout <= 0s || is_queued || !context_.rpc.retries().spend(Odds::best)) {
     return;
   }
   wire::Relay relay;

@@ -62,7 +62,7 @@ class Detours {
   };
 
   void watch(Trip& trip);
-  void inquire(Trip& trip, Silence& silence);
+  void inquire(Trip& trip, Silence& silence, bool is_silent);
   void take_detour(Trip& trip, const PeerInfo& go_between);
 
   Task<> take_inquiry(Asked asked);

@@ -30,8 +30,6 @@ constexpr Duration kLongestCall = 10s;
 constexpr Duration kReserveAfter = 2s;
 // Direct writes meet the same first holders, at many times the messages. So they are the last resort.
 constexpr Duration kDirectAfter = 4s;
-// A hub of a large network gets a thousand datagrams in its turn, which a machine that lags already cannot bear.
-constexpr Duration kHarmlessLag = 10ms;
 // A share that a hub declines goes to one that is not on duty for long, chosen among twice as many each time.
 constexpr int kMostHubsAsked = 6;
 constexpr uint64_t kTurnsToAReserve = 1009;
@@ -213,11 +211,12 @@ std::optional<PeerInfo> Hubs::hub_of(size_t zone, uint64_t reserve) const {
   if (holders.size() <= 1) {
     return std::nullopt;
   }
-  // The first has enough to do with writes. Senders that know the next to be slow all turn to the one after it.
+  // The first has enough to do with writes. Senders that know the next to be slow all turn to the one after it, since a
+  // hub of a large network gets a thousand datagrams in its turn.
   const std::span others = std::span(holders).subspan(1);
   std::ranges::rotate(others, others.begin() + static_cast<ptrdiff_t>(round % others.size()));
   return std::ranges::min(
-      others, {}, [this](const PeerInfo& holder) { return context_.directory.grades().lag_of(holder) > kHarmlessLag; });
+      others, {}, [this](const PeerInfo& holder) { return context_.directory.grades().lag_of(holder) > kLagOfStalls; });
 }
 
 Task<std::optional<transport::Reply>> Hubs::ask(PeerInfo hub, size_t zone, std::string request, Time deadline) {

@@ -15,14 +15,12 @@ namespace {
 constexpr Duration kHeadStart = 50ms;
 constexpr Duration kPatienceWithSilence = 250ms;
 constexpr Duration kSignOfQueue = 100ms;
-// A grade is a mean, and its first follows a queue only so far.
-constexpr Duration kGradeOfAQueue = 10ms;
 // A publish makes two through a machine's queue: as its first holder's, and as another's.
 constexpr Duration kLongestPassableRoundTrip = 5s;
-// That is borne rather than do without one machine in so many, and for a smaller share a shorter one in proportion.
-constexpr int kMachinesForEachSpared = 8;
-constexpr size_t kLeastMachinesSpared = 2;
-constexpr Duration kRoundTripAlwaysBorne = 800ms;
+// That is borne among so few machines. Among more, each matters less and some queue is nearly always running away, so
+// the round trip that is borne falls with the square of their number. See journal/starved-hosts.md.
+constexpr int64_t kFewMachines = 16;
+constexpr size_t kMachinesForEachSpared = 8;
 // A grade follows a growing queue from afar.
 constexpr int kGradesInARoundTrip = 7;
 // Doing without one machine is little use while many have this much, however much more it has.
@@ -102,14 +100,19 @@ bool Inquests::is_overloaded() const {
 bool Inquests::is_swamped(const PeerInfo& suspect) const {
   const Grades& grades = context_.directory.grades();
   const Duration lag = grades.lag_of(suspect);
-  const Duration like_its = std::min(lag / 2, kGradeOfADeepQueue);
-  const auto as_slow = static_cast<int64_t>(std::max(grades.count_machines(like_its), kLeastMachinesSpared));
-  const auto machines = static_cast<int64_t>(std::max<size_t>(context_.directory.peers().machine_count(), 1));
-  const Duration borne =
-      std::max(kLongestPassableRoundTrip * kMachinesForEachSpared * as_slow / machines, kRoundTripAlwaysBorne);
-  return borne <= kLongestPassableRoundTrip && lag * kGradesInARoundTrip >= borne &&
-         grades.lag_of(context_.self) < like_its &&
-         context_.neighbours.lateness(suspect.incarnation, context_.now()) >= borne;
+  const size_t machines = std::max<size_t>(context_.directory.peers().machine_count(), 1);
+  const Duration borne = std::max(
+      kLongestPassableRoundTrip * kFewMachines * kFewMachines / static_cast<int64_t>(machines * machines), kLateAfter);
+  if (lag == 0us || borne > kLongestPassableRoundTrip ||
+      context_.neighbours.lateness(suspect.incarnation, context_.now()) < borne) {
+    return false;
+  }
+  // The grade that tells of a queue has to get through it, and so comes seconds late.
+  const bool is_its_own_queue =
+      lag * kGradesInARoundTrip >= borne || (machines_further_than(borne / 2) <= 1 && !is_overloaded());
+  const Duration like_its = std::clamp(lag / 2, kLagOfAQueue, kGradeOfADeepQueue);
+  return is_its_own_queue && grades.lag_of(context_.self) < like_its &&
+         grades.count_machines(like_its) * kMachinesForEachSpared <= machines;
 }
 
 Task<> Inquests::hold(Config config, PeerInfo suspect, bool is_silent) {
@@ -180,7 +183,7 @@ Task<Inquests::Finding> Inquests::examine(Config config, PeerInfo suspect, bool 
   const Grades& grades = context_.directory.grades();
   const auto has_queue = [&] {
     return context_.neighbours[suspect.incarnation].recent_round_trip(context_.now()) > queued ||
-           grades.lag_of(suspect) >= kGradeOfAQueue;
+           grades.lag_of(suspect) >= kLagOfStalls;
   };
   if (!has_queue()) {
     opinions.overlook_one_queue();
@@ -225,7 +228,7 @@ Task<Inquests::Finding> Inquests::examine(Config config, PeerInfo suspect, bool 
   const Duration unechoed =
       context_.now() - context_.neighbours[suspect.incarnation].unechoed_since.value_or(context_.now());
   const bool do_many_lag =
-      (grades.do_many_machines_lag(kGradeOfAQueue) || context_.rpc.do_several_machines_queue()) &&
+      (grades.do_many_machines_lag(kLagOfStalls) || context_.rpc.do_several_machines_queue()) &&
       std::max(unechoed, context_.neighbours.lateness(suspect.incarnation, context_.now())) < kLongestPassableRoundTrip;
   bool may_be_overload = context_.has_teams() && (has_queue() || !opinions.missing().empty()) &&
                          (machines_further_than(queued) > 1 || do_many_lag);

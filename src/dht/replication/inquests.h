@@ -29,8 +29,8 @@ class Inquests {
 
   // One in which both this peer and that run are holders.
   const Config* range_shared_with(Incarnation run) const;
-  // Its own grade says that no publish gets through its queue, and so few machines have one that the others can do
-  // without them. That needs no referee, and no overload excuses it.
+  // It says itself that it lags, its queue holds up publishes, and so few machines have one that the others can do
+  // without them. That needs no referee.
   bool is_swamped(const PeerInfo& suspect) const;
   Task<> open_after(Incarnation suspect, Duration wait);
   bool is_overloaded() const;

@@ -70,7 +70,9 @@ Duration Hosts::queue(size_t machine) const {
   return std::max<Duration>(machines_.at(machine).busy_until - trial_.world.now() - kBurst, 0us);
 }
 
-Duration Hosts::wait_at(size_t machine) { return queue(machine) + machines_[machine].theft.wait_at(trial_.world.now()); }
+Duration Hosts::wait_at(size_t machine) {
+  return queue(machine) + machines_[machine].theft.wait_at(trial_.world.now());
+}
 
 bool Hosts::take_datagram(size_t machine) {
   const bool has_room = queue(machine) < kLongestQueue;
