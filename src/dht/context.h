@@ -50,11 +50,7 @@ struct Context {
     strain.set_finds_late(neighbours[receiver].found_late_at > now() - kVerdictLife);
     return strain;
   }
-  Evidence evidence() const {
-    return {neighbours, self, now(), now() - started_at, rpc.congestion(), [this](const PeerInfo& peer) {
-              return directory.grades().lag_of(peer) >= kLagOfStalls;
-            }};
-  }
+  Evidence evidence() const { return {neighbours, self, now(), now() - started_at, rpc.congestion()}; }
   // A store that has failed lately is given no ranges, and gives up those whose writes it refused.
   bool store_is_failing() const {
     const auto is_recent = [this](std::optional<Time> failure) { return failure && now() - *failure < 30s; };

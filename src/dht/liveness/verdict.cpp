@@ -62,16 +62,16 @@ RangeVerdict judge(const Config& config, std::span<const Time> known_since, cons
     const Duration unanswered = neighbours.unanswered_for(member.peer.incarnation, now);
     const Duration unreached = now - std::max({now - unanswered, known.trial_answered_at, known.reached_by_others_at});
     const Duration excuse = neighbours.excuse(known.stall);
+    const std::optional<Duration> on_time = known.on_time_for(now);
     verdict.members.push_back({
         .is_slow = member.holds() && !neighbours.is_idle(now) &&
                    known.found_late_at >= std::max(known_since[place], now - kVerdictLife),
         .unheard = std::max(unheard - excuse, 0us),
         .unanswered = unanswered,
         .unreached = std::max(unreached - excuse, 0us),
-        .on_time = known.on_time_for(now),
+        .on_time = on_time ? std::optional(std::min(*on_time, now - known.starved_at)) : std::nullopt,
         .kept_up_at = known.kept_up_at,
         .has_bad_line = known.line_failed_at > now - kRelapseWithin,
-        .is_starved = member.suspended && known.line_failed_at > now - kStarvedFor && evidence.lags(member.peer),
     });
     if (member.holds()) {
       verdict.holders_unheard = std::min(verdict.holders_unheard, verdict.members.back().unheard);

@@ -2,7 +2,6 @@
 // promised rests on it. See journal/fences.md.
 #pragma once
 
-#include <functional>
 #include <span>
 #include <vector>
 
@@ -16,8 +15,6 @@ struct Evidence {
   Time now;
   Duration running_for = Duration::max();
   Duration congestion{};
-  // Whether a member's own grade says that it keeps stalling.
-  std::function<bool(const PeerInfo&)> lags = [](const PeerInfo&) { return false; };
 };
 
 struct Standing {
@@ -29,13 +26,11 @@ struct Standing {
   Duration unanswered{};
   // The part of that in which it has answered no trial and no other holder either, less the same.
   Duration unreached{};
-  // See Neighbour.
+  // See Neighbour. The first does not go back beyond its `starved_at`.
   std::optional<Duration> on_time = std::nullopt;
   Time kept_up_at{};
   // Its line has lately failed, and may only be clear for want of load.
   bool has_bad_line = false;
-  // It failed some minutes ago at most, and the member still lags. Writes would bring the queue back.
-  bool is_starved = false;
 };
 
 struct RangeVerdict {

@@ -155,7 +155,7 @@ Duration Situation::usual_patience() const {
 bool Situation::may_return(size_t member) const {
   const Member& out = config().members[member];
   const Standing& standing = verdict.members[member];
-  if (!out.suspended || !standing.on_time || standing.is_starved) {
+  if (!out.suspended || !standing.on_time) {
     return false;
   }
   // The peers of one machine return one by one, since it may cope with only some of them.

@@ -69,13 +69,21 @@ void add_deletions(Replica& replica, size_t member, size_t allowed, wire::Forwar
   }
 }
 
+void note_whether_starved(Context& context, const Member& out) {
+  if (context.neighbours[out].line_failed_at > context.now() - kStarvedFor &&
+      context.directory.grades().lag_of(out.peer) > 0us) {
+    context.neighbours.edit(out.peer.incarnation, context.now()).starved_at = context.now();
+  }
+}
+
 }  // namespace
 
-void send_trials(const Context& context, Replicas& replicas, Probes& probes) {
+void send_trials(Context& context, Replicas& replicas, Probes& probes) {
   std::map<std::pair<Address, Incarnation>, wire::Forward> trials;
   for (auto& [first, replica] : replicas.all()) {
     for (size_t place = 0; place < replica.config().members.size() && replica.leads(); ++place) {
       if (const Member& out = replica.config().members[place]; out.suspended) {
+        note_whether_starved(context, out);
         wire::Forward& trial = trials[{out.peer.address, out.peer.incarnation}];
         const size_t allowed = allowance(context.neighbours[out].on_time_for(context.now()).value_or(0s));
         if (allowed > 0) {
