@@ -208,6 +208,7 @@ struct Dht::Parts {
       leftovers.tick();
       leases.beat();
       send_trials(context, replicas, probes);
+      inquests.look_for_queues();
       filler.tick();
       rescue.tick();
       homecoming.tick();

@@ -20,6 +20,7 @@ constexpr Duration kLongestPassableRoundTrip = 5s;
 // That is borne among so few machines. Among more, each matters less and some queue is nearly always running away, so
 // the round trip that is borne falls with the square of their number. See journal/starved-hosts.md.
 constexpr int64_t kFewMachines = 16;
+constexpr Duration kRoundTripAlwaysBorne = 250ms;
 constexpr size_t kMachinesForEachSpared = 8;
 // A grade follows a growing queue from afar.
 constexpr int kGradesInARoundTrip = 7;
@@ -92,6 +93,21 @@ void Inquests::open(Incarnation suspect, bool is_silent) {
   }
 }
 
+void Inquests::look_for_queues() {
+  for (const Incarnation run : context_.neighbours.all() | std::views::keys) {
+    const Config* config = queue_to(run) >= kRoundTripAlwaysBorne ? range_shared_with(run) : nullptr;
+    if (config != nullptr && is_swamped(config->members[*config->place_of(run)].peer)) {
+      open(run, false);
+    }
+  }
+}
+
+// The way to another continent is no queue.
+Duration Inquests::queue_to(Incarnation run) const {
+  return context_.neighbours.lateness(run, context_.now()) -
+         std::min(context_.neighbours[run].least_round_trip, kLateAfter);
+}
+
 // The excuse follows the congestion only with the next heartbeat.
 bool Inquests::is_overloaded() const {
   return context_.neighbours.has_queues() || (context_.has_teams() && context_.rpc.is_congested());
@@ -101,10 +117,10 @@ bool Inquests::is_swamped(const PeerInfo& suspect) const {
   const Grades& grades = context_.directory.grades();
   const Duration lag = grades.lag_of(suspect);
   const size_t machines = std::max<size_t>(context_.directory.peers().machine_count(), 1);
-  const Duration borne = std::max(
-      kLongestPassableRoundTrip * kFewMachines * kFewMachines / static_cast<int64_t>(machines * machines), kLateAfter);
-  if (lag == 0us || borne > kLongestPassableRoundTrip ||
-      context_.neighbours.lateness(suspect.incarnation, context_.now()) < borne) {
+  const Duration borne =
+      std::max(kLongestPassableRoundTrip * kFewMachines * kFewMachines / static_cast<int64_t>(machines * machines),
+               kRoundTripAlwaysBorne);
+  if (lag == 0us || borne > kLongestPassableRoundTrip || queue_to(suspect.incarnation) < borne) {
     return false;
   }
   // The grade that tells of a queue has to get through it, and so comes seconds late.

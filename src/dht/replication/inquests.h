@@ -22,6 +22,8 @@ class Inquests {
   void open(Incarnation suspect, bool is_silent);
   // For what all its fellow holders notice at once. The first to ask the others spares them an inquest.
   void open_in_turn(Incarnation suspect);
+  // Call it with each beat. A queue that has yet to make anything overdue is cheapest to get round.
+  void look_for_queues();
 
  private:
   using Finding = Opinions::Finding;
@@ -32,6 +34,8 @@ class Inquests {
   // It says itself that it lags, its queue holds up publishes, and so few machines have one that the others can do
   // without them. That needs no referee.
   bool is_swamped(const PeerInfo& suspect) const;
+  // There and back.
+  Duration queue_to(Incarnation run) const;
   Task<> open_after(Incarnation suspect, Duration wait);
   bool is_overloaded() const;
   Task<> hold(Config config, PeerInfo suspect, bool is_silent);
