@@ -335,6 +335,8 @@ wire::HeartbeatReply Leases::answer(transport::Contact from, const wire::Heartbe
   }
   if (caller.promised_from == asked_at && caller_) {
     caller.round_trip = heartbeat.round_trip() * 1us;
+    caller.least_round_trip =
+        std::min(caller.least_round_trip, caller.round_trip > 0us ? caller.round_trip : kLongestReply);
     context_.rpc.note_call_from(from.address, caller.round_trip);
   }
   if (from.incarnation == caller_ && context_.has_teams()) {

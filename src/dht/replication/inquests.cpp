@@ -102,10 +102,12 @@ void Inquests::look_for_queues() {
   }
 }
 
-// The way to another continent is no queue.
+// One holder of a team calls all the others, and says what that takes. The way to another continent is no queue.
 Duration Inquests::queue_to(Incarnation run) const {
-  return context_.neighbours.lateness(run, context_.now()) -
-         std::min(context_.neighbours[run].least_round_trip, kLateAfter);
+  const Neighbour& known = context_.neighbours[run];
+  const Duration stated = known.promised_from > context_.now() - kListenFor ? known.round_trip : 0s;
+  return std::max(context_.neighbours.lateness(run, context_.now()), stated - context_.neighbours.stretch(0s)) -
+         std::min(known.least_round_trip, kLateAfter);
 }
 
 // The excuse follows the congestion only with the next heartbeat.
@@ -126,7 +128,8 @@ bool Inquests::is_swamped(const PeerInfo& suspect) const {
   // The grade that tells of a queue has to get through it, and so comes seconds late.
   const bool is_its_own_queue =
       lag * kGradesInARoundTrip >= borne || (machines_further_than(borne / 2) <= 1 && !is_overloaded());
-  const Duration like_its = std::clamp(lag / 2, kLagOfAQueue, kGradeOfADeepQueue);
+  // Grades follow a lag only to within a factor of two, so those of equal ones may be four times apart.
+  const Duration like_its = std::clamp(lag / 4, kLagOfAQueue, kGradeOfADeepQueue);
   return is_its_own_queue && grades.lag_of(context_.self) < like_its &&
          grades.count_machines(like_its) * kMachinesForEachSpared <= machines;
 }

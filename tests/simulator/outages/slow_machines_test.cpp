@@ -12,7 +12,8 @@ using Kind = Request::Kind;
 
 class SlowMachines : public testing::Test, protected Trial {
  protected:
-  SlowMachines() : Trial({.peers = 128, .machines = 16, .round_trip = 1ms, .has_hubs = true}) {
+  explicit SlowMachines(size_t machines = 16)
+      : Trial({.peers = 128, .machines = machines, .round_trip = 1ms, .has_hubs = true}) {
     world.fabric().set_links([this](Address from, Address to) {
       const size_t near = machine_at_.at(from.packed());
       const size_t far = machine_at_.at(to.packed());
@@ -38,8 +39,8 @@ class SlowMachines : public testing::Test, protected Trial {
     return peers;
   }
 
-  // Each way, and by a second in a second.
-  void deepen(Duration depth) {
+  // Each way. They grow by a second in a second, and shrink at once.
+  void set_queues(Duration depth) {
     for (auto& [machine, queue] : queues_) {
       queue = {world.now() - wait_at(machine), depth};
     }
@@ -99,7 +100,7 @@ class SlowMachines : public testing::Test, protected Trial {
 
 TEST_F(SlowMachines, ThatNoPublishGetsThroughAreSuspendedThoughTheyAreTwo) {
   const std::vector<Peer*> swamped = begin_to_lag(2);
-  deepen(4s);
+  set_queues(4s);
   run(15s);
   EXPECT_EQ(count_seats(swamped), 0);
   const Spell afterwards = run(10s);
@@ -109,7 +110,7 @@ TEST_F(SlowMachines, ThatNoPublishGetsThroughAreSuspendedThoughTheyAreTwo) {
 
 TEST_F(SlowMachines, WhoseQueuesAreKnownAreWaitedForAndRefuseTheirOwnSearches) {
   begin_to_lag(2);
-  deepen(800ms);
+  set_queues(800ms);
   run(6s);
   const auto second_tries = [this] {
     return sum(&dht::HubCounters::shares_repeated) + sum(&dht::HubCounters::shares_unsaved);
@@ -149,6 +150,55 @@ TEST_F(SlowMachines, ThatLagALittleExcuseNoStalledPeer) {
   lagging[0]->host.disk().set_latency(1min, 1min);
   expect_suspension_within(lagging[0], 10s);
   EXPECT_EQ(suspended().size(), 3);
+}
+
+TEST_F(SlowMachines, AskForShortLeasesAsTheirQueuesGrow) {
+  const std::vector<Peer*> lagging = begin_to_lag(2);
+  set_queues(400ms);
+  run(5s);
+  ASSERT_GT(count_seats(lagging), 0);
+  for (Peer* peer : lagging) {
+    for (const dht::RangeStatus& range : peer->node->dht().status().ranges) {
+      EXPECT_LT(range.lease_end, peer->node->rpc().shared_clock().now() + 1500ms);
+    }
+  }
+}
+
+class SlowAmongManyMachines : public SlowMachines {
+ protected:
+  SlowAmongManyMachines() : SlowMachines(64) {}
+};
+
+TEST_F(SlowAmongManyMachines, AreSuspendedBeforeTheirQueuesAreDeep) {
+  const std::vector<Peer*> lagging = begin_to_lag(4);
+  EXPECT_EQ(suspended(), std::set<dht::PeerId>());
+  set_queues(200ms);
+  run(5s);
+  EXPECT_EQ(count_seats(lagging), 0);
+  EXPECT_EQ(suspended().size(), lagging.size());
+}
+
+TEST_F(SlowAmongManyMachines, AreBorneIfAQuarterOfAllAreKnownToHaveQueues) {
+  begin_to_lag(16);
+  set_queues(110ms);
+  run(8s);
+  set_queues(200ms);
+  run(8s);
+  EXPECT_EQ(suspended(), std::set<dht::PeerId>());
+}
+
+TEST_F(SlowAmongManyMachines, ReturnOnlyOnceTheyHaveStoppedLagging) {
+  const std::vector<Peer*> lagging = begin_to_lag(2);
+  const size_t seats = count_seats(lagging);
+  set_queues(400ms);
+  run(8s);
+  set_queues(30ms);
+  run(40s);
+  EXPECT_EQ(count_seats(lagging), 0);
+  set_queues(0ms);
+  run(60s);
+  EXPECT_EQ(suspended(), std::set<dht::PeerId>());
+  EXPECT_GE(count_seats(lagging), seats * 3 / 4);
 }
 
 }  // namespace
