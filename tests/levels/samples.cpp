@@ -69,6 +69,11 @@ void print_facts() {
   Runtime& runtime = world.add_host().runtime();
   transport::Rpc rpc(runtime, {}, {});
   Gossip gossip(runtime, rpc, false);
+  const PeerTable peers(runtime, gossip, peer.info, peer.level, false, nullptr);
+  facts.clear();
+  pack_fact(facts, TopicId::peers, peers.abridge(peer.fact()), true);
+  print("abridged-peer-fact", facts);
+
   RouteTable routes(gossip);
   routes.learn(Range::around(kKey, 9), 10, std::array{PeerId{1}, PeerId{2}});
   print("route-fact", routes.fact(*routes.find(kKey)));

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "runtime/bytes.h"
+#include "runtime/hash.h"
 
 namespace mosaic::dht {
 namespace {
@@ -53,6 +54,13 @@ uint8_t flags_of(const PeerRow& row) {
          (is.owes_records ? kOwesRecords : 0);
 }
 
+void set_flags(PeerRow& row, uint8_t flags, uint32_t age_seconds) {
+  const auto has = [flags](Flag flag) { return (flags & flag) != 0; };
+  row.gone_at = has(kGone) ? age_seconds + 1 : 0;
+  row.condition = {has(kSlow),        has(kFull),    has(kStalled),    has(kLeaving),
+                   has(kUnreachable), has(kMending), has(kOwesRecords)};
+}
+
 // In the order of a fact, before its flags.
 auto fields_of(auto& row) {
   auto& peer = row.info;
@@ -69,16 +77,28 @@ auto rank(const PeerRow& row) {
 
 Key place_of(const PeerRow& row) { return Key{static_cast<uint64_t>(row.info.id)}; }
 
+std::string amended(PeerRow row, uint32_t stamp, uint8_t flags) {
+  row.stamp = stamp;
+  set_flags(row, flags, 0);
+  return row.fact();
+}
+
+// The hash tells whether the right row was amended.
+uint32_t check_of(std::string_view fact) { return static_cast<uint32_t>(hash64(fact)); }
+
+Kinship kinship_of(const PeerRow& row, const PeerRow* old) {
+  const bool amends = old != nullptr && old->stamp != 0 && row.stamp <= UINT16_MAX &&
+                      amended(*old, row.stamp, flags_of(row)) == row.fact();
+  return amends ? Kinship::amendment : row.gone() ? Kinship::none : Kinship::basis;
+}
+
 }  // namespace
 
 std::optional<PeerRow> PeerRow::parse(std::string_view fact, uint32_t age_seconds) {
   ByteReader reader(fact);
   PeerRow row;
   std::apply([&]<typename... Field>(Field&... field) { ((field = reader.read<Field>()), ...); }, fields_of(row));
-  const auto has = [flags = reader.read<uint8_t>()](Flag flag) { return (flags & flag) != 0; };
-  row.gone_at = has(kGone) ? age_seconds + 1 : 0;
-  row.condition = {has(kSlow),        has(kFull),    has(kStalled),    has(kLeaving),
-                   has(kUnreachable), has(kMending), has(kOwesRecords)};
+  set_flags(row, reader.read<uint8_t>(), age_seconds);
   row.level = reader.read<Level>();
   if (!reader.ok() || reader.rest().size() > FactTail::kMaxBytes) {
     return std::nullopt;
@@ -135,6 +155,37 @@ void PeerTable::merge(std::string_view fact) {
   if (const std::optional<PeerRow> claim = PeerRow::parse(fact, age_seconds())) {
     consider(*claim);
   }
+}
+
+std::string PeerTable::abridge(std::string_view fact) const {
+  const PeerRow row = *PeerRow::parse(fact, 0);
+  std::string out;
+  append(out, static_cast<uint32_t>(static_cast<uint64_t>(row.info.id) >> 32));
+  append(out, static_cast<uint16_t>(row.stamp));
+  append(out, flags_of(row));
+  append(out, check_of(fact));
+  return out;
+}
+
+std::optional<std::string> PeerTable::restore(std::string_view abridged) const {
+  ByteReader reader(abridged);
+  const Range ids{Key{uint64_t{reader.read<uint32_t>()} << 32}, 32};
+  const auto stamp = reader.read<uint16_t>();
+  const auto flags = reader.read<uint8_t>();
+  const auto check = reader.read<uint32_t>();
+  std::optional<std::string> restored;
+  rows_.ascend({static_cast<uint64_t>(ids.first), 0}, [&](const PeerRow& row) {
+    if (!reader.ok() || !ids.contains(place_of(row))) {
+      return false;
+    }
+    if (std::string fact = amended(row, stamp, flags); check_of(fact) == check) {
+      restored = std::move(fact);
+      return false;
+    }
+    restored = row.stamp > stamp ? row.fact() : restored;
+    return true;
+  });
+  return restored;
 }
 
 std::optional<Surprise> PeerTable::surprise_in(std::string_view fact) const {
@@ -198,6 +249,7 @@ void PeerTable::dispute(PeerId id) {
 }
 
 void PeerTable::store(const PeerRow& row) {
+  const Kinship kinship = kinship_of(row, find(row.info.id));
   if (const PeerRow* old = find(row.info.id); old != nullptr && old->alive()) {
     --alive_at_level_[old->level];
     gossip_.removed(TopicId::peers, place_of(*old), old->fact());
@@ -210,10 +262,10 @@ void PeerTable::store(const PeerRow& row) {
     }
   }
   if (row.gone()) {
-    gossip_.announce(TopicId::peers, place_of(row), row.fact());
+    gossip_.announce(TopicId::peers, place_of(row), row.fact(), kinship);
   } else if (row.alive()) {
     ++alive_at_level_[row.level];
-    gossip_.added(TopicId::peers, place_of(row), row.fact());
+    gossip_.added(TopicId::peers, place_of(row), row.fact(), kinship);
     count_in(row);
     if (row.condition.owes_records) {
       const Time now = runtime_.clock.now();

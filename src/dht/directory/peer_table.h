@@ -108,6 +108,9 @@ class PeerTable : public Topic {
   Stance stance_on(std::string_view gist, Address teller) const override;
   void scan(Range places, const Visitor& visit) const override;
   void recall(Key place, const Visitor& visit) const override;
+  // An amendment changes only a run's stamp and flags.
+  std::string abridge(std::string_view fact) const override;
+  std::optional<std::string> restore(std::string_view abridged) const override;
   // Routes keep naming the holders that are out, so readers rely on these facts to avoid them.
   bool is_urgent() const override { return true; }
 

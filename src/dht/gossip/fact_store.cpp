@@ -10,14 +10,16 @@ namespace mosaic::dht {
 namespace {
 
 constexpr Duration kFillingTime = 3min;
+// Beside a packed fact's topic.
+constexpr uint8_t kAbridgedBit = 0x80;
 
 size_t slice_of(Key place) { return static_cast<uint64_t>(place) >> (64 - kSliceDepth); }
 
 }  // namespace
 
-void pack_fact(std::string& out, TopicId topic, std::string_view fact) {
+void pack_fact(std::string& out, TopicId topic, std::string_view fact, bool is_abridged) {
   check(fact.size() <= kMaxFactBytes, "a fact fits its limit");
-  append(out, topic);
+  append(out, static_cast<uint8_t>(static_cast<uint8_t>(topic) | (is_abridged ? kAbridgedBit : 0)));
   append(out, static_cast<uint16_t>(fact.size()));
   out.append(fact);
 }
@@ -35,7 +37,7 @@ std::string_view take_facts(std::string_view& packed, size_t count) {
 
 uint32_t short_hash(std::string_view fact) { return static_cast<uint32_t>(hash64(fact)); }
 
-void FactStore::added(TopicId id, Key place, std::string_view fact) {
+void FactStore::added(TopicId id, Key place, std::string_view fact, Kinship kinship) {
   Shelf& shelf = (*this)[static_cast<size_t>(id)];
   const uint32_t hash = short_hash(fact);
   shelf.digests.at(slice_of(place)) ^= hash;
@@ -45,7 +47,7 @@ void FactStore::added(TopicId id, Key place, std::string_view fact) {
     shelf.count_when_doubled = shelf.count;
     shelf.filling_until = clock_.now() + kFillingTime;
   }
-  shelf.log.add({place, hash, source_of(fact), grows && is_filling(static_cast<size_t>(id))});
+  shelf.log.add({place, hash, source_of(fact), grows && is_filling(static_cast<size_t>(id)), kinship});
 }
 
 void FactStore::removed(TopicId id, Key place, std::string_view fact) {
@@ -54,8 +56,8 @@ void FactStore::removed(TopicId id, Key place, std::string_view fact) {
   --shelf.count;
 }
 
-void FactStore::announce(TopicId id, Key place, std::string_view fact) {
-  (*this)[static_cast<size_t>(id)].log.add({place, short_hash(fact), source_of(fact), false});
+void FactStore::announce(TopicId id, Key place, std::string_view fact, Kinship kinship) {
+  (*this)[static_cast<size_t>(id)].log.add({place, short_hash(fact), source_of(fact), false, kinship});
 }
 
 void FactStore::merge(TopicId id, std::string_view fact, transport::Incarnation source) {
@@ -71,17 +73,25 @@ void FactStore::hear(TopicId id, std::string_view fact, const Telling& telling) 
   }
 }
 
-size_t FactStore::hear(std::string_view packed, const Telling& telling) {
-  const uint64_t before = received_;
+Topics FactStore::hear(std::string_view packed, const Telling& telling) {
+  Topics missed;
   for (ByteReader reader(packed); !reader.done();) {
-    const auto id = reader.read<TopicId>();
+    const auto head = reader.read<uint8_t>();
+    const auto id = static_cast<uint8_t>(head & ~kAbridgedBit);
     const std::string_view fact = reader.take(reader.read<uint16_t>());
-    if (topic(static_cast<uint32_t>(id)) != nullptr && reader.ok() && fact.size() <= kMaxFactBytes) {
-      ++received_;
-      hear(id, fact, telling);
+    if (topic(id) == nullptr || !reader.ok() || fact.size() > kMaxFactBytes) {
+      continue;
+    }
+    ++received_;
+    if (head == id) {
+      hear(TopicId{id}, fact, telling);
+    } else if (const std::optional<std::string> whole = topic(id)->restore(fact)) {
+      hear(TopicId{id}, *whole, telling);
+    } else {
+      missed.set(id);
     }
   }
-  return received_ - before;
+  return missed;
 }
 
 }  // namespace mosaic::dht

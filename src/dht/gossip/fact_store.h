@@ -16,12 +16,12 @@ using Topics = std::bitset<kTopicCount>;
 inline constexpr uint8_t kSliceDepth = 10;
 inline constexpr size_t kSlices = size_t{1} << kSliceDepth;
 
-void pack_fact(std::string& out, TopicId topic, std::string_view fact);
+void pack_fact(std::string& out, TopicId topic, std::string_view fact, bool is_abridged = false);
 // Removes up to that many packed facts from the front, and returns them.
 std::string_view take_facts(std::string_view& packed, size_t count);
 
 inline uint32_t source_tag(transport::Incarnation run) {
-  return static_cast<uint32_t>(static_cast<uint64_t>(run) >> 33) | 1;
+  return static_cast<uint32_t>(static_cast<uint64_t>(run) >> 35) | 1;
 }
 uint32_t short_hash(std::string_view fact);
 
@@ -52,13 +52,13 @@ class FactStore {
   bool is_filling(size_t id) const { return clock_.now() < shelves_.at(id).filling_until; }
 
   // As in Gossip.
-  void added(TopicId id, Key place, std::string_view fact);
+  void added(TopicId id, Key place, std::string_view fact, Kinship kinship);
   void removed(TopicId id, Key place, std::string_view fact);
-  void announce(TopicId id, Key place, std::string_view fact);
+  void announce(TopicId id, Key place, std::string_view fact, Kinship kinship);
   void merge(TopicId id, std::string_view fact, transport::Incarnation source);
   void hear(TopicId id, std::string_view fact, const Telling& telling);
-  // Returns how many facts there were.
-  size_t hear(std::string_view packed, const Telling& telling);
+  // Returns the topics that could not restore some fact.
+  Topics hear(std::string_view packed, const Telling& telling);
   uint64_t received() const { return received_; }
 
   void set_screen(Screen* screen) { screen_ = screen; }

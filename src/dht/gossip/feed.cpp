@@ -81,10 +81,12 @@ bool Feed::tell(FactStore& facts, Time now, Duration urgent_savings, wire::News&
         break;
       }
       const size_t before = out.size();
+      const bool abridges = is_charged && item.kinship == Kinship::amendment;
+      // A table with a hole is worse than a stale one, so what has replaced a filling fact goes in its turn too.
+      const bool is_needed = item.fills || (is_charged && item.kinship == Kinship::basis);
       shelf.topic->recall(item.place, [&](std::string_view fact) {
-        // A table with a hole is worse than a stale one, so what has replaced a filling fact goes in its turn.
-        if ((item.fills || short_hash(fact) == item.hash) && out.size() < 2 * kBytesInAMessage) {
-          pack_fact(out, static_cast<TopicId>(topic), fact);
+        if ((is_needed || short_hash(fact) == item.hash) && out.size() < 2 * kBytesInAMessage) {
+          pack_fact(out, static_cast<TopicId>(topic), abridges ? shelf.topic->abridge(fact) : fact, abridges);
         }
       });
       room = out.size() < kBytesInAMessage ? room - std::min(room, is_charged ? kCostOfAChange : 1) : 0;
@@ -115,8 +117,7 @@ Topics Feed::hear(FactStore& facts, Address from, const wire::News& news) {
   }
   std::vector<Address> sources;
   std::ranges::transform(news.sources(), std::back_inserter(sources), &Address::unpack);
-  facts.hear(news.facts(), {transport::Contact{from, run_}, sources});
-  return missed;
+  return missed | facts.hear(news.facts(), {transport::Contact{from, run_}, sources});
 }
 
 void Feed::resume(const wire::News& news) {

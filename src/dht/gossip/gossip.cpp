@@ -337,13 +337,13 @@ Gossip::~Gossip() = default;
 
 void Gossip::add_topic(TopicId id, Topic& topic) { engine_->facts()[static_cast<size_t>(id)].topic = &topic; }
 
-void Gossip::added(TopicId id, Key place, std::string_view fact) {
-  engine_->facts().added(id, place, fact);
+void Gossip::added(TopicId id, Key place, std::string_view fact, Kinship kinship) {
+  engine_->facts().added(id, place, fact, kinship);
   engine_->spread_soon();
 }
 
-void Gossip::announce(TopicId id, Key place, std::string_view fact) {
-  engine_->facts().announce(id, place, fact);
+void Gossip::announce(TopicId id, Key place, std::string_view fact, Kinship kinship) {
+  engine_->facts().announce(id, place, fact, kinship);
   engine_->spread_soon();
 }
 

@@ -35,6 +35,16 @@ struct Surprise {
 
 enum class Stance : uint8_t { none, denies, confirms };
 
+// How a fact stands to the others at its place.
+enum class Kinship : uint8_t {
+  // If it is outdated before its turn, it is passed over.
+  none,
+  // Amendments may follow, so what has replaced it goes in its turn.
+  basis,
+  // It differs from the fact before only in what `Topic::abridge` keeps.
+  amendment,
+};
+
 // A set of facts, stored however its owner likes. Each fact has a place on the ring, and places are evenly spread.
 // Peers that have merged the same facts must end up holding the same bytes.
 class Topic {
@@ -48,6 +58,10 @@ class Topic {
   virtual void scan(Range places, const Visitor& visit) const = 0;
   // Visits the facts at one place, to pass them on as news. It may visit others too.
   virtual void recall(Key place, const Visitor& visit) const { scan(Range::around(place, Range::kMaxDepth), visit); }
+  // A few bytes from which a peer that holds any version since the basis can restore an amendment.
+  virtual std::string abridge(std::string_view fact) const { return std::string(fact); }
+  // That fact, or a later one. Nothing if this peer lacks the basis. The bytes may be malformed.
+  virtual std::optional<std::string> restore(std::string_view /*abridged*/) const { return std::nullopt; }
   // Whether its news may save up a link's allowance for long, so that a burst of it need not wait.
   virtual bool is_urgent() const { return false; }
   // Nothing if one peer's word is enough for the fact, or it is no news.
@@ -84,11 +98,11 @@ class Gossip {
   // The topic must live as long as the event loop runs this peer.
   void add_topic(TopicId id, Topic& topic);
   // The topic now holds this fact, whether it was made here, merged or read from disk. Spreads it.
-  void added(TopicId id, Key place, std::string_view fact);
+  void added(TopicId id, Key place, std::string_view fact, Kinship kinship = Kinship::none);
   // The topic no longer holds a fact that was `added`.
   void removed(TopicId id, Key place, std::string_view fact);
   // Spreads a fact that peers need not agree on, such as a tombstone that each forgets in its own time.
-  void announce(TopicId id, Key place, std::string_view fact);
+  void announce(TopicId id, Key place, std::string_view fact, Kinship kinship = Kinship::none);
 
   // Null for none. It must live until it is replaced.
   void set_screen(Screen* screen);

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <deque>
 
-#include "dht/key.h"
+#include "dht/gossip/gossip.h"
 
 namespace mosaic::dht {
 
@@ -15,9 +15,10 @@ class NewsLog {
     Key place;
     uint32_t hash;
     // See `source_tag`. Zero if no partner sent it.
-    uint32_t source : 31;
+    uint32_t source : 29;
     // It made a table that is being filled larger than ever.
     bool fills : 1;
+    Kinship kinship : 2;
   };
 
   void add(Item item) {

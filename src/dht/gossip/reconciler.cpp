@@ -90,7 +90,9 @@ Task<bool> Reconciler::pull_topic(transport::Contact source, uint32_t topic, uin
         co_await Sleep(clock_, kRestForEachFact * merged);
       }
       const size_t before = shelf.count + facts_.held_back();
-      merged = facts_.hear(take_facts(facts, kFactsBetweenRests), {source});
+      const uint64_t received = facts_.received();
+      facts_.hear(take_facts(facts, kFactsBetweenRests), {source});
+      merged = facts_.received() - received;
       gained += std::max(shelf.count + facts_.held_back(), before) - before;
       shelf.in_bulk |= gained > std::max(kBulkFacts, shelf.count / 2);
     }

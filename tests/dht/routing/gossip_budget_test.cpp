@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "dht/directory/route_table.h"
+#include "dht/routing_methods.h"
 #include "tests/dht/routing/routing_network.h"
 
 namespace mosaic::dht::testing {
@@ -71,7 +72,8 @@ class LargeNetwork : public RoutingNetwork {
 
   uint64_t mean_received() const { return std::reduce(received.begin(), received.end()) / kPeers; }
 
-  std::array<uint64_t, kPeers> received{};
+  // A test may add one more peer.
+  std::array<uint64_t, kPeers + 1> received{};
   uint64_t crossed = 0;
 
  private:
@@ -96,6 +98,65 @@ TEST(GossipBudget, NewTablesReachEachPeerAboutOnceAndEachMachineAFewTimes) {
   network.world().run_for(5s);
   EXPECT_LT(network.mean_received(), kTableBytes * 5 / 4);
   EXPECT_LT(network.crossed, 4 * kMachines * kTableBytes);
+}
+
+// With the allowance that searches leave among 60,000 peers, in proportion.
+TEST(GossipBudget, AllKeepUpWithATenthThatComesAndGoes) {
+  LargeNetwork network(3, 30);
+  ASSERT_TRUE(network.settle(8));
+  for (size_t peer = 0; peer < kPeers; ++peer) {
+    network[peer].gossip.limit_allowances(0.25 * kPeers / 60'000);
+  }
+  network.world().run_for(10s);
+  for (int turn = 0; turn < 10; ++turn) {
+    const bool is_slow = turn % 2 == 0;
+    for (size_t peer = 5; peer < kPeers; peer += 10) {
+      network[peer].directory.declare({.slow = is_slow});
+    }
+    const auto has_heard = [&](RoutingPeer& listener) {
+      size_t out = 0;
+      for (size_t peer = 0; peer < kPeers; ++peer) {
+        out += listener.directory.is_out(network.info(peer).id) ? 1 : 0;
+      }
+      return out == (is_slow ? kPeers / 10 : 0);
+    };
+    ASSERT_TRUE(network.await_all(has_heard, 10s)) << turn;
+  }
+}
+
+TEST(GossipBudget, AnAmendmentToAFactThatIsStillWaitingMakesNobodyCompare) {
+  LargeNetwork network(4, 30);
+  ASSERT_TRUE(network.settle(8));
+  const auto fetches = [&] {
+    uint64_t sent = 0;
+    for (size_t peer = 0; peer < kPeers; ++peer) {
+      auto by_method = network[peer].rpc.counters().datagrams_by_method;
+      sent += by_method[kFetchMethod.id];
+    }
+    return sent;
+  };
+  const uint64_t before = fetches();
+  const PeerId id = network.info(50).id;
+  network[50].directory.declare_area(7);
+  network[50].directory.declare({.slow = true});
+  ASSERT_TRUE(network.await_all([&](RoutingPeer& peer) { return peer.directory.is_out(id); }, 5s));
+  EXPECT_EQ(network[0].directory.peer(id).value().area, 7);
+  // Those are the routine ones.
+  EXPECT_LT(fetches() - before, kPeers / 10);
+}
+
+TEST(GossipBudget, APeerThatJoinedWhileAnotherWasGoneHearsOfItsReturn) {
+  LargeNetwork network(5, 30);
+  ASSERT_TRUE(network.settle(8));
+  network.world().fabric().isolate(network.address(59));
+  network[0].directory.report_gone(network.info(59));
+  network.world().run_for(5s);
+  RoutingPeer& newcomer = network[network.add({.machine = 2})];
+  network.world().run_for(20s);
+  ASSERT_FALSE(newcomer.directory.peer(network.info(59).id));
+  network.world().fabric().heal();
+  ASSERT_TRUE(network.world().run_until([&] { return network[0].directory.peer_count() == kPeers + 1; }));
+  EXPECT_TRUE(network.all_count(kPeers + 1, 5s));
 }
 
 // The flood is 48 KB a second. It first uses up what the links have saved.
