@@ -35,16 +35,20 @@ std::vector<PeerId> ids_of(const std::vector<PeerInfo>& peers) {
   return ids;
 }
 
-// A newcomer that only stands in until the others are back is no news either.
+// A newcomer that only stands in until the others are back is no news either. One that is filling is about to change
+// the route again, and until then readers pass over the holders that are out.
 bool is_likely_to_pass(std::span<const PeerId> gossiped, std::span<const PeerId> serving,
-                       std::span<const PeerId> expected_back) {
-  const auto count_among = [&](std::span<const PeerId> some) {
-    return std::ranges::count_if(gossiped, [&](PeerId id) { return std::ranges::count(some, id) > 0; });
+                       std::span<const PeerId> expected_back, const Directory& directory) {
+  const auto among = [](std::span<const PeerId> some) {
+    return [some](PeerId id) { return std::ranges::count(some, id) > 0; };
   };
-  const auto still_serving = count_among(serving);
-  const auto away = count_among(expected_back);
+  const bool awaits_newcomer = !std::ranges::all_of(expected_back, among(gossiped));
+  const auto still_serving = std::ranges::count_if(gossiped, among(serving));
+  const auto away = std::ranges::count_if(gossiped, [&](PeerId id) {
+    return among(expected_back)(id) || (awaits_newcomer && !among(serving)(id) && directory.is_out(id));
+  });
   return still_serving >= kLeastThatServe && still_serving + away == std::ssize(gossiped) &&
-         (away > 0 || serving.size() == gossiped.size());
+         (!expected_back.empty() || serving.size() == gossiped.size());
 }
 
 }  // namespace
@@ -93,7 +97,7 @@ void Directory::publish(const Route& route, std::span<const PeerId> expected_bac
   if (is_large()) {
     const Duration lasted = clock_.now() - live_routes_.hear(*row, route.epoch, serving).agreed_at;
     const Duration patience = kPassesWithin + Duration(hash64(bytes_of(route.range.first)) % kPassesWithin.count());
-    is_news &= lasted >= patience || !is_likely_to_pass(routes_.holders(*row), serving, expected_back);
+    is_news &= lasted >= patience || !is_likely_to_pass(routes_.holders(*row), serving, expected_back, *this);
   }
   if (is_news) {
     learn(route);

@@ -30,7 +30,8 @@ class Directory {
   // Keeps the route for the keys where it is the newest known, and spreads it. A repeat costs one table lookup.
   void learn(const Route& route);
   // For a range's members, at each epoch and about once a second. In a large network it spreads no change that is
-  // likely to pass: one that only reorders the holders, or lacks some of those that are `expected_back`.
+  // likely to pass: one that only reorders the holders, or lacks some of those that are `expected_back`, or awaits a
+  // newcomer among those.
   void publish(const Route& route, std::span<const PeerId> expected_back);
   // Whether a route that this one does not outrank says otherwise, and a few more epochs would outrank it.
   bool can_outbid(const Route& route) const;

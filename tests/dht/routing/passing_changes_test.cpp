@@ -74,6 +74,17 @@ TEST_F(PassingChanges, AreNotThoseThatReplaceOrAddAHolderOrLeaveOnlyOne) {
   }
 }
 
+TEST_F(PassingChanges, IncludeTheStepsOfARepairOrAMove) {
+  network.crash(0);
+  network[kMember].directory.report_gone(network[kMember].directory.peer(network.setup(0).id).value());
+  hold({1, 2, 3}, {4});
+  EXPECT_EQ(known_to(kStranger), (Peers{1, 2, 3, 0}));
+  hold({1, 2, 3, 4}, {});
+  EXPECT_EQ(known_to(kStranger), (Peers{1, 2, 3, 4}));
+  hold({1, 2, 3, 4, 5}, {6, 7, 8});
+  EXPECT_EQ(known_to(kStranger), (Peers{1, 2, 3, 4}));
+}
+
 TEST_F(PassingChanges, ReachAStrangerByRedirectForAWhile) {
   hold({1, 2, 3}, {0});
   redirect();
