@@ -42,6 +42,15 @@ wire::Successors halves_of(const Config& config, bool keep_first_holder) {
   return halves;
 }
 
+// Only once exactly those holders serve again.
+void restore_order(Config& next, std::span<const PeerId> order) {
+  const auto serving = std::span(next.members).first(next.count(Role::serving));
+  const auto id_of = [](const Member& member) { return member.peer.id; };
+  if (std::ranges::is_permutation(serving, order, {}, id_of)) {
+    std::ranges::sort(serving, {}, [&](const Member& member) { return std::ranges::find(order, id_of(member)); });
+  }
+}
+
 }  // namespace
 
 Reconfigurer::Reconfigurer(Context& context, Replicas& replicas, Probes& probes, Loads& loads, Surveyor& surveyor)
@@ -151,11 +160,14 @@ void Reconfigurer::review() {
   }
 }
 
-bool Reconfigurer::add_to_edit(const Situation& seen, Edits& edits) {
-  // Among teams a suspension is no news, so a first holder gets its place back, or routes would name the wrong one.
+std::span<const PeerId> Reconfigurer::order_to_keep(const Config& config) const {
   const RouteTable& routes = context_.directory.routes();
-  const RouteRow* row = context_.has_teams() ? routes.find(seen.config().range.first) : nullptr;
-  const std::optional<wire::Edit> edit = seen.edit(row != nullptr ? routes.holders(*row) : std::span<const PeerId>());
+  const RouteRow* row = context_.has_teams() ? routes.find(config.range.first) : nullptr;
+  return row != nullptr ? routes.holders(*row) : std::span<const PeerId>();
+}
+
+bool Reconfigurer::add_to_edit(const Situation& seen, Edits& edits) {
+  const std::optional<wire::Edit> edit = seen.edit(order_to_keep(seen.config()));
   if (!edit) {
     return false;
   }
@@ -348,7 +360,10 @@ Task<std::optional<wire::Successors>> Reconfigurer::plan(Config config, Wish wis
   }
   const Situation seen = situation(*replica, context_.evidence());
   // The grace has grown if the search has been failing for longer than a restarted peer withholds its room.
-  const std::optional<Config> next = plan.finish(seen, candidates, grace > 2 * kSurveyGrace);
+  std::optional<Config> next = plan.finish(seen, candidates, grace > 2 * kSurveyGrace);
+  if (next) {
+    restore_order(*next, order_to_keep(config));
+  }
   if (plan.splits()) {
     co_return halves_of(config, true);
   }

@@ -59,6 +59,9 @@ class Reconfigurer {
   // be on the small side of a partition.
   Task<> look_for_holders(Config config);
 
+  // Among teams a suspension is no news, so holders get back their places in the route that others know. Otherwise
+  // empty.
+  std::span<const PeerId> order_to_keep(const Config& config) const;
   // Takes the range into the edit that it needs, if any. Ranges that need the same one share it.
   bool add_to_edit(const Situation& seen, Edits& edits);
   // Whether this peer has just been taken back into some range, and is about to have caught up.

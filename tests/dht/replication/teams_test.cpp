@@ -240,6 +240,22 @@ TEST(Teams, TeamsFormAgainAfterAMachineIsLost) {
   network.expect_nothing_lost();
 }
 
+TEST(Teams, HoldersThatLostTheirVotesInACutGetTheirPlacesBack) {
+  TestNetwork network(kPeers, kMachines);
+  network.world.run_for(20s);
+  const std::vector<TestPeer*> team = network.holders(Key{});
+  const std::vector<PeerInfo> order = held_by(*team[3]).front().serving;
+  network.world.fabric().isolate(team[0]->host.address());
+  network.world.fabric().isolate(team[1]->host.address());
+  network.world.run_for(12s);
+  network.world.fabric().heal();
+  network.world.run_for(30s);
+  ASSERT_FALSE(held_by(*team[3]).empty());
+  for (const RangeStatus& range : held_by(*team[3])) {
+    EXPECT_EQ(range.serving, order);
+  }
+}
+
 TEST(Teams, NewcomersFormTeamsAndTakeTheirShare) {
   TestNetwork network(kPeers, kMachines);
   network.put_many(200);
