@@ -28,6 +28,29 @@ Plan plan_by(Rule rule, Word word, Random& random) {
                               : Plan::merge(word, Word{random()}, Cause::border);
 }
 
+Duration time_to_split(bool has_tombstones, Duration round_trip) {
+  IndexNetwork network(1, kPeers, kManual);
+  Random& random = network.world.random();
+  network.publish(random_codes(400, random), 100);
+  if (has_tombstones) {
+    network.remove(network.images.begin()->first);
+  }
+  network.world.fabric().set_links([=](Address, Address) { return simulated::Link{.delay = round_trip / 2}; });
+  network.world.run_for(20s);
+  const size_t first_holder = network.first_holder(kFirstWord).value();
+  const Time began = network.world.now();
+  network.begin_proposal(first_holder,
+                         {Plan::split(kFirstWord, vision::Centres(random_codes(16, random)), Cause::traffic, 0)});
+  EXPECT_TRUE(network.world.run_until(
+      [&] { return network.peer(first_holder).index.vocabulary().retirement_of(kFirstWord) != nullptr; }));
+  return network.world.now() - began;
+}
+
+TEST(Handover, WaitsForTheSuccessorsOnlyOnceThoughItHasTombstones) {
+  constexpr Duration kRoundTrip = 200ms;
+  EXPECT_LT(time_to_split(true, kRoundTrip), time_to_split(false, kRoundTrip) + kRoundTrip);
+}
+
 enum class Victim : uint8_t { first_holder, other_holder, successors_first_holder };
 
 // Changes whenever some peer stores a ending or postings, or learns a retirement.

@@ -16,14 +16,6 @@ constexpr dht::Version kPublished{1};
 constexpr dht::Version kRemoved{2};
 constexpr Duration kWritePatience = 2min;
 
-dht::Options dht_options(simulated::World& world, size_t number, size_t peers_together) {
-  dht::Options options{.machine = "m" + std::to_string(number < peers_together ? 0 : number)};
-  for (size_t contact = 0; contact < 3; ++contact) {
-    options.contacts.push_back(world.host(contact).address());
-  }
-  return options;
-}
-
 }  // namespace
 
 IndexPeer::IndexPeer(simulated::Host& host, const dht::Options& dht_options, const IndexOptions& options)
@@ -52,18 +44,26 @@ Task<std::vector<std::optional<storage::Nearest>>> IndexPeer::look_up(std::vecto
   co_return answers;
 }
 
-IndexNetwork::IndexNetwork(uint64_t seed, size_t peer_count, IndexOptions options, size_t peers_together)
-    : world(seed), options_(options), peers_together_(peers_together), peers_(peer_count) {
+IndexNetwork::IndexNetwork(uint64_t seed, size_t peer_count, IndexOptions options, size_t peers_together, size_t peers_on_each)
+    : world(seed), options_(options), peers_together_(peers_together), peers_on_each_(peers_on_each), peers_(peer_count) {
   for (size_t number = 0; number < peer_count; ++number) {
     world.add_host();
   }
-  dht::Options founder = dht_options(world, 0, peers_together_);
+  dht::Options founder = dht_options(0);
   founder.founding_peers = peer_count;
   peers_[0] = std::make_unique<IndexPeer>(world.host(0), founder, options_);
   for (size_t number = 1; number < peer_count; ++number) {
     start(number);
   }
   settle();
+}
+
+dht::Options IndexNetwork::dht_options(size_t number) {
+  dht::Options options{.machine = "m" + std::to_string(number < peers_together_ ? 0 : number / peers_on_each_)};
+  for (size_t contact = 0; contact < 3; ++contact) {
+    options.contacts.push_back(world.host(contact).address());
+  }
+  return options;
 }
 
 std::vector<size_t> IndexNetwork::running() const {
@@ -96,7 +96,7 @@ void IndexNetwork::cut_power(size_t number) {
 
 void IndexNetwork::start(size_t number) {
   peers_[number] =
-      std::make_unique<IndexPeer>(world.host(number), dht_options(world, number, peers_together_), options_);
+      std::make_unique<IndexPeer>(world.host(number), dht_options(number), options_);
 }
 
 dht::Key IndexNetwork::begin_publish(size_t via, std::vector<vision::Code> codes) {

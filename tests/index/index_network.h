@@ -26,8 +26,10 @@ struct IndexPeer {
 
 class IndexNetwork {
  public:
-  // Returns once every peer is ready. The first `peers_together` share a machine.
-  IndexNetwork(uint64_t seed, size_t peer_count, IndexOptions options, size_t peers_together = 1);
+  // Returns once every peer is ready. The first `peers_together` share a machine, and the others are on machines
+  // of `peers_on_each`.
+  IndexNetwork(uint64_t seed, size_t peer_count, IndexOptions options, size_t peers_together = 1,
+               size_t peers_on_each = 1);
 
   IndexPeer& peer(size_t number) { return *peers_.at(number); }
   std::vector<size_t> running() const;
@@ -58,10 +60,12 @@ class IndexNetwork {
   std::map<dht::Key, std::vector<vision::Code>> images;
 
  private:
+  dht::Options dht_options(size_t number);
   Task<> publishing(size_t via, dht::Key image, std::vector<vision::Code> codes);
 
   IndexOptions options_;
   size_t peers_together_;
+  size_t peers_on_each_;
   std::vector<std::unique_ptr<IndexPeer>> peers_;
   TaskScope publishes_;
   TaskScope proposals_;

@@ -261,8 +261,11 @@ Task<> Handovers::save_chunk(Plan plan, Chunk chunk, Promise<bool> saved) {
   const dht::WriteOptions options{.background = true, .urgent = true, .is_wanted = [this, word = plan.word()] {
                                     return dht_.leads(word).has_value();
                                   }};
-  const bool done = co_await writer_.write(std::move(chunk.postings), options) &&
-                    co_await writer_.spread(std::move(chunk.tombstones), plan, options);
+  // Side by side, since each waits for the slowest holder of any successor, while a hot word keeps all its load.
+  std::vector<Task<bool>> writes;
+  writes.push_back(writer_.write(std::move(chunk.postings), options));
+  writes.push_back(writer_.spread(std::move(chunk.tombstones), plan, options));
+  const bool done = std::ranges::all_of(co_await when_all(runtime_.clock, std::move(writes)), std::identity());
   --chunks_in_flight_;
   for (const Promise<>& waiter : std::exchange(awaiting_room_, {})) {
     waiter.set();
