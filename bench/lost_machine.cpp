@@ -90,7 +90,9 @@ class Scene {
   }
 
  private:
-  size_t machine_at(Address peer) const { return (peer.host - peers_.front().host.address().host) % settings_.machines; }
+  size_t machine_at(Address peer) const {
+    return (peer.host - peers_.front().host.address().host) % settings_.machines;
+  }
 
   void play_faults(int second) {
     std::array<std::vector<Address>, 2> sides;
@@ -155,17 +157,26 @@ class Scene {
     size_t seem_short = 0;
     size_t misleading = 0;
     for (const auto& [range, status] : newest) {
-      const size_t copies = std::ranges::count_if(status.serving, is_alive) + std::ranges::count_if(status.suspended, is_alive);
+      const size_t copies =
+          std::ranges::count_if(status.serving, is_alive) + std::ranges::count_if(status.suspended, is_alive);
       lacking += copies < kHolders ? 1 : 0;
       const std::span<const PeerId> named = watcher.routes().holders(*watcher.routes().find(range.first));
-      seem_short += std::cmp_less(std::ranges::count_if(named, [&](PeerId id) { return !watcher.is_gone(id); }), kHolders) ? 1 : 0;
-      misleading += std::ranges::any_of(named, [&](PeerId id) {
-        return alive.contains(id) && !includes(status.serving, id) && !includes(status.suspended, id);
-      }) ? 1 : 0;
+      seem_short +=
+          std::cmp_less(std::ranges::count_if(named, [&](PeerId id) { return !watcher.is_gone(id); }), kHolders) ? 1
+                                                                                                                 : 0;
+      misleading += std::ranges::any_of(named,
+                                        [&](PeerId id) {
+                                          return alive.contains(id) && !includes(status.serving, id) &&
+                                                 !includes(status.suspended, id);
+                                        })
+                        ? 1
+                        : 0;
     }
-    fmt::print("{:>4} s: {:>3} ranges lack a copy, {:>3} peers are in no team; one peer lists {:>3} as gone, {:>3} ranges as short, and {:>3} with a wrong holder; {:.1f} datagrams of news\n",
-               second, lacking, scattered, watcher.peers().rows().size() - watcher.peer_count(), seem_short, misleading,
-               (static_cast<double>(news) - static_cast<double>(news_)) / kReportEvery / static_cast<double>(alive.size()));
+    fmt::print(
+        "{:>4} s: {:>3} ranges lack a copy, {:>3} peers are in no team; one peer lists {:>3} as gone, {:>3} ranges as "
+        "short, and {:>3} with a wrong holder; {:.1f} datagrams of news\n",
+        second, lacking, scattered, watcher.peers().rows().size() - watcher.peer_count(), seem_short, misleading,
+        (static_cast<double>(news) - static_cast<double>(news_)) / kReportEvery / static_cast<double>(alive.size()));
     news_ = news;
     std::ignore = std::fflush(stdout);
   }

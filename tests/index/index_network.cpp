@@ -44,8 +44,13 @@ Task<std::vector<std::optional<storage::Nearest>>> IndexPeer::look_up(std::vecto
   co_return answers;
 }
 
-IndexNetwork::IndexNetwork(uint64_t seed, size_t peer_count, IndexOptions options, size_t peers_together, size_t peers_on_each)
-    : world(seed), options_(options), peers_together_(peers_together), peers_on_each_(peers_on_each), peers_(peer_count) {
+IndexNetwork::IndexNetwork(uint64_t seed, size_t peer_count, IndexOptions options, size_t peers_together,
+                           size_t peers_on_each)
+    : world(seed),
+      options_(options),
+      peers_together_(peers_together),
+      peers_on_each_(peers_on_each),
+      peers_(peer_count) {
   for (size_t number = 0; number < peer_count; ++number) {
     world.add_host();
   }
@@ -95,8 +100,7 @@ void IndexNetwork::cut_power(size_t number) {
 }
 
 void IndexNetwork::start(size_t number) {
-  peers_[number] =
-      std::make_unique<IndexPeer>(world.host(number), dht_options(number), options_);
+  peers_[number] = std::make_unique<IndexPeer>(world.host(number), dht_options(number), options_);
 }
 
 dht::Key IndexNetwork::begin_publish(size_t via, std::vector<vision::Code> codes) {
