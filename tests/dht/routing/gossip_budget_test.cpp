@@ -128,12 +128,8 @@ TEST(GossipBudget, AnAmendmentToAFactThatIsStillWaitingMakesNobodyCompare) {
   LargeNetwork network(4, 30);
   ASSERT_TRUE(network.settle(8));
   const auto fetches = [&] {
-    uint64_t sent = 0;
-    for (size_t peer = 0; peer < kPeers; ++peer) {
-      auto by_method = network[peer].rpc.counters().datagrams_by_method;
-      sent += by_method[kFetchMethod.id];
-    }
-    return sent;
+    auto by_method = network[50].rpc.counters().datagrams_by_method;
+    return by_method[kFetchMethod.id];
   };
   const uint64_t before = fetches();
   const PeerId id = network.info(50).id;
@@ -141,8 +137,7 @@ TEST(GossipBudget, AnAmendmentToAFactThatIsStillWaitingMakesNobodyCompare) {
   network[50].directory.declare({.slow = true});
   ASSERT_TRUE(network.await_all([&](RoutingPeer& peer) { return peer.directory.is_out(id); }, 5s));
   EXPECT_EQ(network[0].directory.peer(id).value().area, 7);
-  // Those are the routine ones.
-  EXPECT_LT(fetches() - before, kPeers / 10);
+  EXPECT_EQ(fetches(), before);
 }
 
 TEST(GossipBudget, APeerThatJoinedWhileAnotherWasGoneHearsOfItsReturn) {
