@@ -370,8 +370,10 @@ Area area_of(const Box& box) {
   if (box.area() == 0) {
     return {};
   }
-  const auto units = [](float fraction) { return static_cast<uint16_t>(std::min(fraction * 65536, 65535.0F)); };
-  return {units(box.low.x), units(box.low.y), units(box.high.x - box.low.x), units(box.high.y - box.low.y)};
+  const auto units = [](float fraction) { return static_cast<uint16_t>(std::clamp(fraction * 65536, 0.0F, 65535.0F)); };
+  // Straightening a photograph can move its keypoints over the edge.
+  const Point low{std::max(box.low.x, 0.0F), std::max(box.low.y, 0.0F)};
+  return {units(low.x), units(low.y), units(box.high.x - low.x), units(box.high.y - low.y)};
 }
 
 uint32_t count_consistent(std::span<const Correspondence> correspondences) {

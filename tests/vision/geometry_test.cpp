@@ -105,6 +105,11 @@ TEST(Compare, SaysWhereACropLies) {
   EXPECT_NEAR(evidence.query_area.height, 65536, 6000);
 }
 
+TEST(Compare, AnAreaThatReachesOverTheEdgeBeginsThere) {
+  EXPECT_EQ(area_of({.low = {0.25, -0.0625}, .high = {0.5, 0.5}}), (Area{16384, 0, 16384, 32768}));
+  EXPECT_EQ(area_of({.low = {-0.0625, 0.25}, .high = {0.5, 0.5}}), (Area{0, 16384, 32768, 16384}));
+}
+
 TEST(Compare, UnrelatedPicturesHaveNoEvidence) {
   const Evidence evidence = compare_sketches(Sketch::random(1), Sketch::random(2));
   EXPECT_EQ(evidence.inliers, 0);
