@@ -142,5 +142,37 @@ TEST_F(FrozenHolder, NorAfterARecoveryHasOverruledAJuryThatThawsWithIt) {
   EXPECT_FALSE(believes_the_old_value_on_thawing());
 }
 
+void expect_every_panel_to_know_the_time_of_a_recovery(simulated::World& world, TestPeer& asker) {
+  const Duration began = asker.running->rpc.shared_clock().now();
+  ASSERT_EQ(world.run(asker.dht().force_recovery()).failure, std::nullopt);
+  world.run_for(10s);
+  PollContext context(asker.host.runtime(), asker.running->rpc, asker.dht().directory());
+  for (size_t number = 0; number < kPanels; ++number) {
+    const Panel panel = panel_number(number);
+    const auto poll = std::make_shared<Poll>(context, Summons(),
+                                             [panel](const Poll& so_far) { return so_far.have_all_answered(panel); });
+    poll->summon_again(panel, std::nullopt);
+    ASSERT_TRUE(world.run(poll->wait())) << number;
+    ASSERT_GE(poll->latest() / 1ms, began / 1ms) << number;
+  }
+}
+
+TEST_F(FrozenHolder, ARecoveryTellsItsTimeToTheJuriesThatItLeaves) {
+  freeze_with_jurors(1);
+  world.run_for(5s);
+  expect_every_panel_to_know_the_time_of_a_recovery(world, a_running_peer());
+}
+
+// With a new root nobody is told.
+TEST(RebuiltJuries, StartFromTheTimeOfTheirRecovery) {
+  TestNetwork network(7);
+  network.world.run_for(1min);
+  for (size_t lost = 3; lost < 7; ++lost) {
+    network.peers[lost].kill();
+  }
+  network.world.run_for(1min);
+  expect_every_panel_to_know_the_time_of_a_recovery(network.world, network.peers[0]);
+}
+
 }  // namespace
 }  // namespace mosaic::dht::testing

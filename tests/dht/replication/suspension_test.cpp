@@ -1,7 +1,9 @@
 // Holders that are slow, and how they come back. tests/simulator/stress measures the same with whole peers.
 #include <ranges>
 
+#include "dht/context.h"
 #include "tests/dht/replication/test_network.h"
+#include "transport/frame.h"
 
 namespace mosaic::dht::testing {
 namespace {
@@ -493,6 +495,19 @@ TEST(Suspension, AStallOfAllDelaysTheVerdictOnALateHolderByAFewSecondsOnly) {
   keep_writing(network, writer, 15s);
   delay(network, {holders[2]});
   EXPECT_LT(keep_writing(network, writer, 10s), 100ms);
+}
+
+// A small one would get through a line that loses the batches.
+TEST(Suspension, AProbeFillsADatagram) {
+  TestNetwork network(5);
+  TestPeer& suspect = *network.holders(kKey)[2];
+  std::vector<size_t> sizes;
+  suspect.running->rpc.serve(method::kProbe,
+                             [&](const transport::Request& probe) { sizes.push_back(probe.body.size()); });
+  delay(network, {&suspect});
+  keep_writing(network, network.stranger_to(kKey), 3s);
+  ASSERT_FALSE(sizes.empty());
+  EXPECT_EQ(std::ranges::min(sizes), transport::kFragmentBytes);
 }
 
 }  // namespace
