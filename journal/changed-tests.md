@@ -659,7 +659,8 @@ From there to 9bfc567d:
 | scenarios/{lease_rules,vote_rules,jury_rules}_test.cpp | As strict. Each wait for a lease became a check of the stated end or the fence |
 | scenarios/complete_answers_test.cpp | Stricter: four kinds of `partial` must now be complete, with the best on top |
 | scenarios/search_test.cpp | As strict. The leftovers erased are counted per lookup, and one set-up draws another image |
-| scenarios/{comparison,copy_rules,forks,filters}_test.cpp, puppet_stage.h, outages/{deep_queues,places}_test.cpp, three_regions.h | As strict or stricter |
+| scenarios/{comparison,copy_rules,forks,filters}_test.cpp, puppet_stage.h, outages/deep_queues_test.cpp, three_regions.h | As strict or stricter |
+| outages/places_test.cpp | **Looser.** `VotersOfKeyZero` wanted every search served after the mark. It now fails below 97%, and is skipped as [an open bug](bugs/searches-fail-just-after-a-mark.md) from there to 100% |
 | search/query/crowd_test.cpp | As strict for the new mechanism: it wants the best copy in 32 reads, not 95% of the copies. Three of four awkward sizes went with the strays |
 | search/query/pruning_test.cpp | Follows the constant: 6 certain descriptors, not 16. 19,200 near copies on real peers all came first |
 | search/records/finisher_test.cpp | As strict. The longer path runs both with and without suspensions |
@@ -683,7 +684,7 @@ From there on, by another such model:
 | `tests/end_to_end/test_remote_pictures.py` | As strict: a picture that returns after a copy must now be refused and then confirmed. The last check is the same. |
 | `tests/search/records/removal_races_test.cpp` | As strict: checks and timing are the same. One test blocks votes so that its slow holder stays a holder, and hand-made listings have a date. |
 | `tests/simulator/scenarios/vote_rules_test.cpp` | As strict for the new rules: two tests and one check went with the voters' wait and the resignation messages. Three tests of the fence and two of edits replace them. |
-| `docs/guarantees.md` | Unchanged since 9bfc567d. |
+| `docs/guarantees.md` | **Weaker three times,** up to d6004161: promise 2 excepts what a filter leaves out, a complete answer among over about 30 copies can lack the best, and searches wait for a hand-in for 5 minutes, or an hour after `recover`. |
 
 ### Loosened at the end
 
@@ -749,3 +750,12 @@ That reader also accepted the new set-ups of `CrossingWrites` and `DeepQueues`, 
 ### For [the independent check](independent-check.md)
 
 After a setback the promise check's read-back asks 128 peers at most, where it asked all. No run that existed has more, so none changes. A result may be `related` only in a search that asked for that, which only `check stale` sends.
+
+### For [rare failures on real peers](rare-failures.md)
+
+Nobody else has read these edits.
+
+| test | change |
+| --- | --- |
+| `test_the_network_view_shows_peers_and_splits` | The same steps and assertions, on an empty network. On the shared one, no word had to split. |
+| `test_a_recovery_fails_and_loses_nothing_while_a_survivors_disk_is_full` | The same assertions. The set-up gives the log's spare blocks back before it fills the disk, and requires the store's own report of a failed write, where any line with "space" did. |

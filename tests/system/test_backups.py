@@ -15,6 +15,8 @@ from pathlib import Path
 import pytest
 from end_to_end.proxy import proxying
 
+from local_network import wait_for
+
 from .clocks import Clocks
 from .faults import shell
 from .images import descriptors, near_copy
@@ -78,6 +80,7 @@ def test_a_restore_undoes_a_mistake_and_no_later_write(site, since):
     if since == "a death":
         peers[3].kill()
         time.sleep(60)
+        wait_for(lambda: peers[3].address not in str(ranges(peers)), "the dead peer to lose its votes")
     stop(peers)
     put_back(peers[1:] if since == "a death" else peers[2:])
     start(peers)

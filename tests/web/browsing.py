@@ -35,7 +35,8 @@ class Page:
         try:
             self.until(lambda: words in self.one("main").text)
         finally:
-            assert words in self.one("main").text
+            shown = self.one("main").text
+            assert words in shown, f"{words!r} is not in: {shown[:2000]}"
 
     def press(self, *keys):
         self.browser.switch_to.active_element.send_keys(*keys)
