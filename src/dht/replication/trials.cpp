@@ -71,7 +71,7 @@ void add_deletions(Replica& replica, size_t member, size_t allowed, wire::Forwar
 
 void note_whether_starved(Context& context, const Member& out) {
   if (context.neighbours[out].line_failed_at > context.now() - kStarvedFor &&
-      context.directory.grades().lag_of(out.peer) >= kLagOfStalls) {
+      context.directory.grades().lag_of(out.peer) > 0us) {
     context.neighbours.edit(out.peer.incarnation, context.now()).starved_at = context.now();
   }
 }

@@ -196,7 +196,8 @@ TEST_F(SlowAmongManyMachines, ReturnOnlyOnceTheyHaveStoppedLagging) {
   run(40s);
   EXPECT_EQ(count_seats(lagging), 0);
   set_queues(0ms);
-  run(60s);
+  // A peer that nobody reads has few samples, so its grade takes up to a minute to fade.
+  run(90s);
   EXPECT_EQ(suspended(), std::set<dht::PeerId>());
   EXPECT_GE(count_seats(lagging), seats * 3 / 4);
 }
