@@ -203,8 +203,8 @@ An echo does not count while the suspect alone loses datagrams, at four places a
 | nothing, for now | Many machines are [graded](grades.md#slow-holders) as lagging. Then it takes two verdicts, or 5 s without any echo if the suspect is graded too. |
 | all are late | Most referees are silent. The judge holds no inquest for 2 s, and then needs two verdicts. |
 
-A holder on a **swamped** machine needs no inquest, and no overload excuses it. Its machine's grade and its round trips must both show a queue that is too long for the share of machines that have one:
-a round trip of 0.8 s for a fiftieth, up to 5 s for an eighth. If more queue, all are borne.
+A holder on a [**swamped** machine](starved-hosts.md) needs no inquest. It is graded, and its round trip is 5 s longer than usual among 16 machines, down to 0.25 s among 72 or more.
+Its grade must bear that out, unless no other neighbour is late and there is no overload. If over an eighth of the machines have such a queue, all are borne.
 
 Referees are on neither's machine. With only two machines, nothing tells the ends of a bad line apart, so the one with most votes suspends the other. If neither has most, writes wait.
 
@@ -225,6 +225,7 @@ Nobody waits for the vote, but the first write after it waits until the suspende
 | 450 ms and two round trips | always |
 | more, which fades within half a minute | after the holder has stalled, or has had to ask further voters |
 | up to 3 s in all | while there are queues |
+| 450 ms and no more | while the holder is itself [graded](starved-hosts.md) |
 
 No write waits for a holder that has itself voted for its suspension, or has stopped cleanly.
 
@@ -241,6 +242,7 @@ Those three decide only all together, so if one of them dies too, it takes a new
 
 A suspended holder shows that it keeps up while no write waits for it. Each second it gets a **trial** of batches that it has missed, which it must sync and answer with as many bytes.
 Deletions come first, so that a slow holder still loses what users remove. It must be on time for 2 s. A line that has lost or queued replies, and each relapse within a minute, raise that to 8, 32 and 64 s.
+For five minutes after its line has failed, that time counts only from the end of its grade.
 
 On its return it takes the batches that it still lacks from another holder's memory. If those do not reach back far enough, it compares its whole copy.
 Among teams a first holder gets its place back, so routes stay right, and a peer tells the network that it is slow only after 8 s.

@@ -91,7 +91,7 @@ The second build, at the whole load as a step.
 ## What stands in the way
 
 1. **Starved machines come back too soon.** Without writes their queues drain, they pass their trials, and they queue again. Each time all publishes wait 3 to 5 s, and 235 facts go to every peer twice. Gossip took 7 datagrams of a peer's second, where it takes 0.9 at half the load.
-   Not tried: no return while the machine is graded, and one fact for a whole machine.
+   [A simulation](starved-hosts.md) has since tried cures for this and the next. One fact for a whole machine is not tried.
 2. **Late hearings make work.** They rose from 4% of the searches in the step to 49% in the long spell, and from 35 datagrams a search to 98, or 180 in the faults. A late one turns to another panel at once, and success refunds it.
    [A gentler turn](experiments/gentler_hearings.diff) fails a test of resilience as it stands, and no rig on one computer has shown the storm yet.
 3. **New hot words.** Searches fell to 91%, and took 40 s to recover. The busiest peer served 1,129 lookups a second over that spell.

@@ -123,3 +123,8 @@ Hubs now wait for a queue that grades tell of. The second flood saved every publ
 **Copies were not restored within the minute.** Two minutes after the machine died, heartbeats were still at 5 a second, which means scattered teams.
 
 We then put 150 ms between three sites and founded anew. [That took 188 s](bugs/founding-across-regions-is-slow.md) in place of 15. We gave the machines back too early by mistake, so **there is no figure for searches across regions at this size.**
+
+## The fifth borrowing
+
+**The question.** Do 6,000 peers without labels, in three regions 150 ms apart, answer half their share within one far round trip? And does the release carry its share as a step, three times of three?
+One computer cannot carry them. The budget that is left pays for nine minutes of these machines, and for no larger cluster.

@@ -111,7 +111,7 @@ A lost reply makes a write arrive twice, and the second copy could be refused fo
 
 ### An overdue parcel
 
-If a first holder is late, the writer sends an **inquiry** to the range's other holders, one each half second. Whoever is asked holds an [inquest](fences.md#who-is-late), and gives one of two answers as soon as it is true:
+If a first holder is late, the writer sends an **inquiry** to the range's other holders, one each half second. Whoever is asked holds an [inquest](fences.md#who-is-late), and gives one of two answers as soon as it is true. About a first holder whose grade shows a queue, the writer [asks at once](starved-hosts.md):
 
 - **Another peer leads now.** The writer sends the parcel there. So a write waits only for the new epoch, and not for gossip.
 - **I can reach the first holder.** Then the writer's own path is broken, and its writes take a **detour** through the holder that said so, until that path answers.
