@@ -106,3 +106,5 @@ with keypoints, or a quarter of the descriptors if that is more.
 5. If the images that it has read fill some lookups, or 4% of the lookups have only very close hits, it [calls their roll](calling-the-roll.md). So weaker copies hide no better one.
 
 Most searches take two rounds, which a picture's further views share: lookups, and then records. A round is one round trip, and a second if the holders [confirm](juries.md) it.
+
+A search that would end without a copy also calls the roll if its two likest bare images are copies of each other, and a bare one spends its probes if three lookups are full of near hits: [why](bugs/edits-hide-their-original.md).

@@ -196,7 +196,7 @@ def test_one_result_is_a_copy_if_a_longer_answer_has_any(site):
         assert one["results"] or not many["results"]
 
 
-@open_bug("edits-hide-their-original")
+@open_bug("edits-hide-their-original", sometimes=True)
 def test_edits_that_are_only_similar_to_another_edit_do_not_hide_the_original(site):
     peer, *_ = site.found(3)
     original = descriptors(1, 150)

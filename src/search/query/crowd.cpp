@@ -150,6 +150,20 @@ Crowd::Step Crowd::next() {
   return step;
 }
 
+Crowd::Step Crowd::look_behind(const Kin& kin) {
+  std::vector<size_t> positions;
+  for (size_t i = 0; i < findings_.size(); ++i) {
+    const std::optional<uint16_t> distance = kin.distance_at(findings_[i].descriptor);
+    if (distance && findings_[i].may_hide_matches() && is_about_as_near(findings_[i].hits.back().distance, *distance)) {
+      positions.push_back(i);
+    }
+  }
+  if (rolled_ > 0 || positions.size() < kLeastRecurrence || !kin.are_copies_of_each_other()) {
+    return {};
+  }
+  return call_all(evenly_from(positions, kRolledLookups));
+}
+
 std::vector<size_t> Crowd::uncalled() const {
   // A takedown removes strangers too, so a few withheld images prove nothing.
   const bool is_proven = shortlist_.count_possible_copies() >= kFirstHits;

@@ -12,6 +12,7 @@
 #include <span>
 #include <vector>
 
+#include "search/query/kin.h"
 #include "search/query/muster.h"
 #include "search/query/shortlist.h"
 #include "search/query/verdicts.h"
@@ -42,6 +43,8 @@ class Crowd {
   void note(const Verdicts::Compared& compared);
   // By all that is known now. It marks the lookups that it calls. REQUIRES: the last step has ended.
   Step next();
+  // For a search that would end without a copy. It has calls if the kin tell of a crowd, and `next` then goes on.
+  Step look_behind(const Kin& kin);
   // Takes one word's answer to a call.
   void add(size_t call, const storage::Roll& roll);
 

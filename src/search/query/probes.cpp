@@ -34,7 +34,8 @@ uint16_t end_of(const Findings* found) { return found->hits.back().distance; }
 
 }  // namespace
 
-std::vector<dht::Key> first_suspects(std::span<const Findings> findings, const ImageTest& is_unread) {
+std::vector<dht::Key> first_suspects(std::span<const Findings> findings, const ImageTest& is_unread,
+                                     bool is_last_resort) {
   std::vector<const Findings*> swamped;
   for (const Findings& found : findings) {
     if (found.may_be_swamped()) {
@@ -42,7 +43,7 @@ std::vector<dht::Key> first_suspects(std::span<const Findings> findings, const I
     }
   }
   const bool is_filled = static_cast<double>(std::ranges::count_if(findings, &Findings::is_all_near)) >=
-                         kFilledShare * static_cast<double>(findings.size());
+                         (is_last_resort ? kLeastRecurrence : kFilledShare * static_cast<double>(findings.size()));
   std::vector<dht::Key> images;
   const auto is_of_unknown_part = [&](const Findings& found) {
     return found.crowding() >= kCrowdingOfPart && !found.is_rolled &&

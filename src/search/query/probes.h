@@ -13,7 +13,9 @@ namespace mosaic::search {
 using ImageTest = std::function<bool(dht::Key image)>;
 
 // The unread images to probe while none has proved a copy, likeliest first. One may be listed twice.
-std::vector<dht::Key> first_suspects(std::span<const Findings> findings, const ImageTest& is_unread);
+// As a last resort, it takes no more than a few lookups that are full of near hits.
+std::vector<dht::Key> first_suspects(std::span<const Findings> findings, const ImageTest& is_unread,
+                                     bool is_last_resort);
 // The same afterwards: the neighbours of those that have paid, then images from lookups like theirs, then all others.
 std::vector<dht::Key> further_suspects(std::span<const Findings> findings, const ImageTest& is_unread,
                                        const ImageTest& has_paid);

@@ -78,6 +78,9 @@ Task<Outcome<SearchAnswer>> SearchRun::answer(Time deadline) {
     if (round.empty() && demote_similar()) {
       round = next_round();
     }
+    if (round.empty()) {
+      round = round_behind_edits();
+    }
   } while (!round.empty() && clock_.now() < deadline);
   // Whatever is still to do may hide a result, so the answer must show it.
   round.records.insert(round.records.end(), round.probes.begin(), round.probes.end());
@@ -130,13 +133,12 @@ void SearchRun::note_distinct_votes() {
   }
 }
 
-bool SearchRun::demote_similar() {
-  if (!shortlist_.has_enough()) {
-    return false;
-  }
+std::vector<dht::Key> SearchRun::copies() {
   note_distinct_votes();
-  return shortlist_.demote_all_but(verdicts_.copies());
+  return verdicts_.copies();
 }
+
+bool SearchRun::demote_similar() { return shortlist_.has_enough() && shortlist_.demote_all_but(copies()); }
 
 SearchRun::Round SearchRun::round_for_twins() const {
   if (!twins_ || !twins_->page().empty()) {
@@ -155,6 +157,18 @@ SearchRun::Round SearchRun::round_for_crowd() {
   // The withheld send no bodies.
   reads_many_bodies_ =
       round.records.size() > kRecordsInReply && shortlist_.count_withheld() <= shortlist_.count(Standing::convincing);
+  return round;
+}
+
+SearchRun::Round SearchRun::round_behind_edits() {
+  const bool may_probe = query_.body.keypoints.empty() && shortlist_.has_probes_left();
+  if (!(may_probe || kin_.has_two()) || crowd_.has_given_up() || !copies().empty()) {
+    return {};
+  }
+  Round round{.calls = crowd_.look_behind(kin_).calls};
+  if (round.empty() && may_probe) {
+    round.probes = shortlist_.take_probes(findings_, /*is_last_resort=*/true);
+  }
   return round;
 }
 
@@ -367,6 +381,9 @@ Task<> SearchRun::compare(dht::Key image, Record record, Promise<> done) {
 
 Standing SearchRun::take_verdict(Verdicts::Compared compared) {
   crowd_.note(compared);
+  if (!compared.codes.empty()) {
+    kin_.note(std::exchange(compared.codes, {}), compared.matches, total_weight(compared.matches));
+  }
   if (compared.record.live() || compared.record.has_more_publishers) {
     return verdicts_.add(std::move(compared));
   }

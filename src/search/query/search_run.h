@@ -105,9 +105,13 @@ class SearchRun {
   void note_distinct_votes();
   // Only a copy fills one of the places that were asked for. Returns whether some that seemed to do so do not.
   bool demote_similar();
+  // By all that is known now.
+  std::vector<dht::Key> copies();
   Round round_for_twins() const;
   // Empty if none of its images could become a result.
   Round round_for_crowd();
+  // For a search that would end without a copy. See Kin.
+  Round round_behind_edits();
 
   Task<> run(Round round, Time deadline);
   void send(const Round& round);
@@ -163,6 +167,7 @@ class SearchRun {
   bool reads_many_bodies_ = false;
   Verdicts verdicts_{query_};
   Crowd crowd_{findings_, shortlist_, verdicts_};
+  Kin kin_;
   // Those of the current round.
   std::vector<Future<>> comparisons_;
   TaskScope comparing_;

@@ -234,7 +234,9 @@ Shortlist::ProbeTally Shortlist::tally_probes() const {
   return tally;
 }
 
-std::vector<dht::Key> Shortlist::take_probes(std::span<const Findings> findings) {
+bool Shortlist::has_probes_left() const { return tally_probes().all < kWeakPlaces; }
+
+std::vector<dht::Key> Shortlist::take_probes(std::span<const Findings> findings, bool is_last_resort) {
   const ProbeTally tally = tally_probes();
   const size_t earned = tally.earned();
   if ((has_enough() && earned == 0) || tally.all >= kWeakPlaces + earned) {
@@ -247,8 +249,8 @@ std::vector<dht::Key> Shortlist::take_probes(std::span<const Findings> findings)
     return image != images_.end() && image->second.is_probed && may_be_copy(image->second.standing);
   };
   std::vector<dht::Key> probes;
-  for (const dht::Key key :
-       earned > 0 ? further_suspects(findings, is_unread, has_paid) : first_suspects(findings, is_unread)) {
+  for (const dht::Key key : earned > 0 ? further_suspects(findings, is_unread, has_paid)
+                                       : first_suspects(findings, is_unread, is_last_resort)) {
     if (probes.size() == most) {
       break;
     }

@@ -40,7 +40,8 @@ class Shortlist {
   // `candidates` come best first.
   std::vector<dht::Key> worth_reading(std::span<const Candidate> candidates, std::span<const Findings> findings) const;
   // Images that lack votes, but may be copies that hide each other. They count as probed from then on.
-  std::vector<dht::Key> take_probes(std::span<const Findings> findings);
+  std::vector<dht::Key> take_probes(std::span<const Findings> findings, bool is_last_resort = false);
+  bool has_probes_left() const;
   // Until then a probe may be dismissed by a sample, and its image stays unread.
   bool has_probe_paid() const { return tally_probes().have_paid(); }
   // Whether the reads under way all but surely fill the results.

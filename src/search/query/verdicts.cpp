@@ -51,15 +51,15 @@ double weight_where(std::span<const vision::CodeMatch> matches, Predicate counts
   });
 }
 
-double total_weight(std::span<const vision::CodeMatch> matches) {
-  return weight_where(matches, [](const vision::CodeMatch&) { return true; });
-}
-
 uint32_t count_matched(std::span<const vision::CodeMatch> matches) {
   return std::ranges::count_if(matches, [](const vision::CodeMatch& match) { return match.weight >= kCountedWeight; });
 }
 
 }  // namespace
+
+double total_weight(std::span<const vision::CodeMatch> matches) {
+  return weight_where(matches, [](const vision::CodeMatch&) { return true; });
+}
 
 Region region_of(vision::Area area, uint32_t width, uint32_t height) {
   constexpr double kUnitsInLongerSide = 65536;
@@ -82,7 +82,7 @@ std::vector<vision::Likeness> Verdicts::Compared::pairs() const {
 }
 
 Verdicts::Compared Verdicts::compare(const QueryImage& query, Record record) {
-  const Body body = std::exchange(record.body, {});
+  Body body = std::exchange(record.body, {});
   Compared compared{.record = std::move(record)};
   if (compared.record.id == query.id) {
     return compared;
@@ -90,6 +90,9 @@ Verdicts::Compared Verdicts::compare(const QueryImage& query, Record record) {
   compared.is_twin = !query.cropped && vision::are_twins(query.body.codes, body.codes);
   if (query.body.keypoints.empty() || body.keypoints.empty()) {
     compared.matches = vision::match_codes(query.body.codes, body.codes);
+    if (total_weight(compared.matches) >= kSimilarWeight) {
+      compared.codes = std::move(body.codes);
+    }
   } else {
     compared.geometry = vision::compare(
         query.coded(), {body.codes, body.keypoints, compared.record.width, compared.record.height, body.insets});

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "search/query/query.h"
@@ -33,6 +34,8 @@ struct QueryImage {
 // In fractions of a picture of this size in pixels. One of unknown size counts as square.
 Region region_of(vision::Area area, uint32_t width, uint32_t height);
 
+double total_weight(std::span<const vision::CodeMatch> matches);
+
 class Verdicts {
  public:
   struct Compared {
@@ -43,6 +46,8 @@ class Verdicts {
     // Where both images have keypoints. Otherwise `matches` are the evidence.
     std::optional<vision::Evidence> geometry;
     std::vector<vision::CodeMatch> matches;
+    // Its own, if those make it at least `similar`.
+    std::vector<vision::Code> codes;
     // It differs from the query in one descriptor at most, as far as codes can tell.
     bool is_twin = false;
     float distinct_votes = 0;
