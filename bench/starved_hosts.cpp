@@ -31,6 +31,7 @@ struct Options {
   double load = 1;
   double median_theft = 0.13;
   int flood_seconds = 0;
+  size_t cut_off = 0;
 };
 
 // Sums over all peers.
@@ -53,6 +54,7 @@ class Bench {
       run(kSecondsToCalm);
     }
     requests_.clear();
+    hosts_.cut_off(options_.cut_off);
     const Counts before = counts();
     const double queued_seconds = run(options_.seconds);
     Counts grown = counts();
@@ -63,8 +65,9 @@ class Bench {
     }
     for (size_t second = 0; second < seconds_.size() && options_.trial.prints_timeline; ++second) {
       const Trial::Service served = trial_.service(Request::Kind::publish, {seconds_[second].first});
-      fmt::print("{:>3} s: {:>2} of {} publishes, p50 {:4.0f} ms{}\n", second, served.times.size(), served.asked,
-                 served.milliseconds_at(0.5), seconds_[second].second);
+      const Trial::Service found = trial_.service(Request::Kind::search, {seconds_[second].first});
+      fmt::print("{:>3} s: {:>2} of {} searches, {:>2} of {} publishes, p50 {:4.0f} ms{}\n", second, found.times.size(),
+                 found.asked, served.times.size(), served.asked, served.milliseconds_at(0.5), seconds_[second].second);
     }
     print("searches", Request::Kind::search, true);
     print("  without starved machines", Request::Kind::search, false);
@@ -72,9 +75,10 @@ class Bench {
     print("  without starved machines", Request::Kind::publish, false);
     fmt::print("some machine queued for over 0.5 s in {:.0f}% of the seconds\nin a peer's second:",
                100 * queued_seconds / options_.seconds);
+    const double counted_peers = static_cast<double>(options_.trial.peers * (bad_luck_.size() - options_.cut_off)) /
+                                 static_cast<double>(bad_luck_.size());
     for (const auto& [name, count] : grown) {
-      if (const double rate = count / static_cast<double>(options_.trial.peers) / options_.seconds;
-          rate >= 0.1 || !name.starts_with("method")) {
+      if (const double rate = count / counted_peers / options_.seconds; rate >= 0.1 || !name.starts_with("method")) {
         fmt::print(" {} {:.3g};", name, rate);
       }
     }
@@ -149,10 +153,15 @@ class Bench {
     Counts sums;
     const auto add = [&sums](const std::string& name, uint64_t count) { sums[name] += static_cast<double>(count); };
     for (Peer& peer : trial_.cluster.peers()) {
+      if (trial_.cluster.machine_of(peer.number) < options_.cut_off) {
+        continue;
+      }
       dht::Reads& reads = peer.node->dht().reads();
       add("datagrams", peer.host.datagrams_sent());
       add("epochs", peer.node->dht().status().epochs_decided);
       add("proofs", reads.counters().proofs);
+      add("failed proofs", reads.counters().failed_proofs);
+      add("failed reads", reads.counters().failed_reads);
       add("late hearings", reads.hearings().late());
       add("read messages", reads.counters().messages);
       add("hedges", reads.counters().hedge_messages);
@@ -166,7 +175,8 @@ class Bench {
   void print(std::string_view name, Request::Kind kind, bool with_starved) const {
     Trial::Service service;
     for (const auto& [request, is_at_starved_machine] : requests_) {
-      if (request->kind == kind && (with_starved || !is_at_starved_machine)) {
+      if (request->kind == kind && trial_.cluster.machine_of(request->peer) >= options_.cut_off &&
+          (with_starved || !is_at_starved_machine)) {
         ++service.asked;
         service.refused += request->was_refused ? 1 : 0;
         if (request->took) {
@@ -201,6 +211,7 @@ int run(int argc, char** argv) {
   app.add_option("--load", options.load, "Times the usual")->check(CLI::PositiveNumber);
   app.add_option("--flood-seconds", options.flood_seconds, "Of three times that, which end 5 s before the count");
   app.add_option("--median-theft", options.median_theft)->check(CLI::Range(0.01, kMostTheft));
+  app.add_option("--cut-off", options.cut_off, "Machines that are cut off during the count, and not counted");
   app.add_option("--seed", options.trial.seed);
   app.add_flag("--timeline", options.trial.prints_timeline, "Prints the deep queues of each second");
   app.add_flag("--verbose", options.trial.verbose, "Prints the peers' logs");

@@ -54,7 +54,8 @@ Hosts::Hosts(Trial& trial, uint64_t seed) : trial_(trial) {
   trial.world.fabric().set_filter([this](Address from, Address to, std::string_view /*datagram*/) {
     const size_t sender = machine_at_.at(from.packed());
     const size_t receiver = machine_at_.at(to.packed());
-    return sender == receiver || (take_datagram(sender) && take_datagram(receiver));
+    return sender == receiver ||
+           (take_datagram(sender) && (sender < cut_off_) == (receiver < cut_off_) && take_datagram(receiver));
   });
 }
 

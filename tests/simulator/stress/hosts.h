@@ -35,6 +35,8 @@ class Hosts {
   Hosts(Trial& trial, uint64_t seed);
 
   void set_stolen(size_t machine, double share);
+  // The first so many machines then reach only each other.
+  void cut_off(size_t machines) { cut_off_ = machines; }
   double stolen(size_t machine) const { return machines_.at(machine).stolen; }
   Duration queue(size_t machine) const;
 
@@ -54,6 +56,7 @@ class Hosts {
   Trial& trial_;
   std::unordered_map<uint64_t, size_t> machine_at_;
   std::vector<Machine> machines_;
+  size_t cut_off_ = 0;
 };
 
 }  // namespace mosaic::simulator
