@@ -1,5 +1,7 @@
 #include "dht/consensus/clearance.h"
 
+#include "dht/timing.h"
+
 namespace mosaic::dht {
 namespace {
 
@@ -16,13 +18,20 @@ bool may_be_cleared(const Replica& replica) {
 
 void Clearance::renew(const std::map<Key, Replica>& replicas) {
   Duration earliest = Duration::max();
+  bool is_needed = false;
   for (const auto& [first, replica] : replicas) {
-    earliest = std::min(earliest, may_be_cleared(replica) ? replica.lease_end() : earliest);
+    if (may_be_cleared(replica)) {
+      earliest = std::min(earliest, replica.lease_end());
+      is_needed |= replica.lease_until() <= context_.now() + kHeartbeatInterval;
+    }
   }
+  // A queue makes its promises late, and the question would add to that.
+  is_needed &= context_.directory.grades().lag_of(context_.self) < kLagOfAQueue;
   if (earliest >= context_.rpc.shared_clock().now()) {
     pause_ = {};
     next_ask_at_ = {};
-  } else if (context_.now() >= next_ask_at_ && asking_.size() == 0) {
+    has_failed_ = false;
+  } else if (is_needed && context_.now() >= next_ask_at_ && asking_.size() == 0) {
     asking_.spawn(ask(earliest));
   }
 }
@@ -33,8 +42,11 @@ bool Clearance::covers(const Replica& replica) const {
 
 Task<> Clearance::ask(Duration end) {
   const Time asked_at = context_.now();
-  // It may be this peer that is cut off, and its reads will need the account's last third afterwards.
-  if (co_await context_.drops.rules_out({context_.self.incarnation, end}, Poll::Odds::good)) {
+  // Calls to its silent team-mates have just emptied the account, so it pays only once a question has failed. It may
+  // then be this peer that is cut off, and its reads will need the account's last third afterwards.
+  const std::optional<Poll::Odds> odds = has_failed_ ? std::optional(Poll::Odds::good) : std::nullopt;
+  has_failed_ = !co_await context_.drops.rules_out({context_.self.incarnation, end}, odds);
+  if (!has_failed_) {
     from_end_ = end;
     lasts_until_ = asked_at + kClearanceLasts;
     pause_ = kAskEvery;

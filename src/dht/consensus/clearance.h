@@ -26,6 +26,7 @@ class Clearance {
   Time lasts_until_{};
   Time next_ask_at_{};
   Duration pause_{};
+  bool has_failed_ = false;
   TaskScope asking_;
 };
 

@@ -56,9 +56,9 @@ Task<> Drops::tell(Drop drop) {
   waiters_.erase(drop);
 }
 
-Task<bool> Drops::rules_out(Drop drop, Poll::Odds odds) {
+Task<bool> Drops::rules_out(Drop drop, std::optional<Poll::Odds> odds) {
   transport::RetryAccount& account = context_.rpc.retries();
-  if (context_.rpc.is_congested() || !account.spend(odds, kSummonsesOfAHearing)) {
+  if (context_.rpc.is_congested() || (odds && !account.spend(*odds, kSummonsesOfAHearing))) {
     co_return false;
   }
   const Panel panel = panel_of(drop.holder);
@@ -68,12 +68,12 @@ Task<bool> Drops::rules_out(Drop drop, Poll::Odds odds) {
   poll->summon(panel);
   // The first round may only learn who the voters are.
   for (int round = 0; round < 2 && !co_await poll->wait(); ++round) {
-    poll->summon_again(panel, Poll::Odds::good);
+    poll->summon_again(panel, odds ? std::optional(Poll::Odds::good) : std::nullopt);
   }
   if (!co_await poll->wait()) {
     co_return false;
   }
-  account.earn(static_cast<double>(kSummonsesOfAHearing + poll->messages_paid_for()));
+  account.earn(static_cast<double>((odds ? kSummonsesOfAHearing : 0) + poll->messages_paid_for()));
   co_return true;
 }
 

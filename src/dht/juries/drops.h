@@ -21,8 +21,8 @@ class Drops {
   Future<bool> name(const Drop& drop);
 
   // True only if no such drop, or one with a later end, had been named before this call. False too if the panel does
-  // not answer, or if the network or the retry account cannot afford the question.
-  Task<bool> rules_out(Drop drop, Poll::Odds odds);
+  // not answer, or if the network or the retry account cannot afford the question. Without `odds` it is free.
+  Task<bool> rules_out(Drop drop, std::optional<Poll::Odds> odds);
 
  private:
   Task<> tell(Drop drop);
