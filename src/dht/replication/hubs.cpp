@@ -44,7 +44,7 @@ struct Schedule {
     zones = static_cast<size_t>(std::ceil(root / 5));
     // At the load that peers are built for, a hub then collects under 400 KB on average.
     hold = std::clamp<Duration>(std::min(1500us * static_cast<int64_t>(peers), 90'000'000us / std::lround(root)), 40ms,
-                                1s);
+                                900ms);
     // If the hub has waited about as long as a first holder would, that need not wait again.
     haste = 3 * hold >= 2 * flush_gap(context, Haste::patient) ? Haste::prompt : Haste::patient;
     usual_time = hold + Writer::usual_time(context, haste, teams / zones);
