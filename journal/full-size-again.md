@@ -55,7 +55,7 @@ The next 50 s of that long spell had 97 to 99% of the searches and 92 to 98% of 
 | 230 to 240 | it returns | 71% | 34% |
 | 250 to 260 | 20 s later | 97.8% | 99.2% |
 
-The target was 98% in every 10 s. [6,000 peers](twenty-four-machines.md) meet it, so it is the lack of room here that fails.
+The target was 98% in every 10 s. [6,000 peers](twenty-four-machines.md) meet it, but two of their 24 machines take no team's majority. [A simulation](through-a-cut.md#the-last-holders-account) has since shown two causes here, of which one is mended.
 Afterwards 1,966 searches found their image, none was wrong, and 14,127 removed ones were gone. 854 images had their copies, but **145 checks were given up**. Those that we read were audits that stayed `busy`, so those images' copies are not shown. 2,003 ranges still lacked a fourth copy four minutes after the death.
 
 ## Where the time goes

@@ -42,6 +42,24 @@ A holder's own may not: when it did, a peer that had itself been cut off could n
 
 The second row was a wrong guess: we had taken a change of a panel's voters for rare, but a cut is just what causes one.
 
+## The last holder's account
+
+[At full size](full-size-again.md#faults-at-the-whole-load) 61 to 74% of the searches were complete through a cut, which is what the calculation gives without any of this. We first blamed the load alone.
+[`starved_hosts --cut-off 8`](starved-hosts.md) then showed a second cause, on machines with room to spare. A holder whose team-mates are cut off spends its whole retry account on the writes that it passes on to them.
+It could not pay for its own question for 9 to 15 s, and each try that it could not pay for lengthened its pause. The test above had too few publishes to show that.
+
+Its question is now free until one has failed. That costs a peer on the small side at most 60 summonses, once.
+
+| an eighth of 64 machines is cut off for 25 s | searches complete at the others, before | after |
+| --- | --- | --- |
+| machines with room, the two seeds in which a team lost its voters | 81%, 78% | **100%, 99.9%** |
+| three further such seeds | | 100%, 100%, 99.7% |
+| starved machines, six seeds | 37 to 94% | 27 to 94% |
+
+**Beside starved machines it gains nothing.** The cut takes a peer from 33 to 52 datagrams a second, of which about 10 are votes, surveys and tellings. Over an eighth of the machines then queue, and a congested asker clears nobody.
+
+**Publishes cannot be kept.** A team without a majority saves nothing, and a publish meets about 290 teams. By calculation a tenth cut off fails 57% of them, whatever the load. In the rig 83 to 91% failed where a team had lost its voters.
+
 ## What remains
 
 - A team whose four holders are all cut off. For a tenth that is a calculated 1.3% of searches, and 0.13% with five copies, which cost a quarter more storage and a third more forwarded bytes. The fifth copy was not measured.
