@@ -110,6 +110,18 @@ Task<std::optional<transport::Reply>> Detours::call(Errand errand, std::string b
   co_return co_await trip.outcome.future();
 }
 
+std::optional<PeerInfo> Detours::go_between(Incarnation holder, Key key, transport::Method method) const {
+  const auto silence = silences_.find(holder);
+  if (silence == silences_.end() || silence->second.go_betweens.empty()) {
+    return std::nullopt;
+  }
+  const std::vector<PeerInfo>& known = silence->second.go_betweens;
+  const auto found = method.id == method::kForward.id
+                         ? std::ranges::find_first_of(known, context_.directory.route(key).value_or(Route{}).holders)
+                         : known.begin();
+  return found == known.end() ? std::nullopt : std::optional(*found);
+}
+
 void Detours::watch(Trip& trip) {
   const Errand& errand = trip.errand;
   const Time now = context_.now();
@@ -135,8 +147,9 @@ void Detours::watch(Trip& trip) {
   const bool has_question = is_overdue
                                 ? is_parcel || trip.is_unheard()
                                 : is_parcel && trip.inquiries.empty() && has_queue(context_.directory, errand.holder);
-  if (trip.is_unheard() && silence.go_between && silence.go_between != trip.go_between) {
-    take_detour(trip, *silence.go_between);
+  const std::optional<PeerInfo> way = go_between(errand.holder.incarnation, errand.key, errand.method);
+  if (trip.is_unheard() && way && way != trip.go_between) {
+    take_detour(trip, *way);
   } else if (has_question && now >= silence.next_inquiry) {
     inquire(trip, silence, is_overdue && trip.is_unheard());
   }
@@ -165,7 +178,8 @@ void Detours::inquire(Trip& trip, Silence& silence, bool is_silent) {
       std::ranges::for_each(news.routes(), [this](const std::string& route) { context_.directory.absorb(route); });
       Silence& known = silences_[trip.errand.holder.incarnation];
       if (news.reachable() && trip.is_unheard()) {
-        known.go_between = other;
+        std::erase(known.go_betweens, other);
+        known.go_betweens.insert(known.go_betweens.begin(), other);
         known.next_inquiry = context_.now() + trip.errand.usual_hold + kInquiryGap;
       } else if (!news.routes().empty()) {
         // The holder's other ranges are about to move too, and the same peer will know first.

@@ -44,13 +44,17 @@ class Detours {
   // As Rpc::call. A detour is taken only if the holder answers another peer while this one hears nothing from it, so a
   // dead holder is sent no second copy.
   Task<std::optional<transport::Reply>> call(Errand errand, std::string body);
+  // Through whom a forward for that key would go now, if the holder is silent. It takes none from a peer outside the
+  // key's range, so ranges that differ in this need calls of their own.
+  std::optional<PeerInfo> go_between(Incarnation holder, Key key, transport::Method method = method::kForward) const;
   // REQUIRES: the directory knows the new route.
   void epoch_changed() { answer_inquiries(); }
 
  private:
   // What all calls to one holder have found out since its last reply.
   struct Silence {
-    std::optional<PeerInfo> go_between;
+    // Those that have reached it, the latest first.
+    std::vector<PeerInfo> go_betweens;
     Time next_inquiry{};
     size_t inquiries = 0;
   };

@@ -321,7 +321,8 @@ void Replicator::flush() {
   pace_.count_flush();
   bytes_since_flush_ = 0;
 
-  std::map<Incarnation, Message> messages;
+  // By holder and go-between.
+  std::map<std::pair<Incarnation, Incarnation>, Message> messages;
   Rounds rounds = std::exchange(gathering_, {});
   for (const std::shared_ptr<Round>& round : rounds) {
     replicas_.containing(round->config.range.first)->note_batch(round->config.epoch, round->entries, context_.now());
@@ -334,7 +335,9 @@ void Replicator::flush() {
     }
     for (const Member& member : round->config.members) {
       if (member.holds() && member.peer != context_.self) {
-        Message& message = messages.try_emplace(member.peer.incarnation, member.peer).first->second;
+        const Incarnation holder = member.peer.incarnation;
+        const std::optional<PeerInfo> way = detours_.go_between(holder, round->config.range.first);
+        Message& message = messages.try_emplace({holder, way ? way->incarnation : holder}, member.peer).first->second;
         if (message.bytes > 0 && message.bytes + round->entries.bytes().size() > kForwardBytes) {
           tasks_.spawn(pass_on(std::exchange(message, {.holder = member.peer})));
         }
@@ -343,7 +346,7 @@ void Replicator::flush() {
       }
     }
   }
-  for (auto& [incarnation, message] : messages) {
+  for (auto& [way, message] : messages) {
     tasks_.spawn(pass_on(std::move(message)));
   }
   tasks_.spawn(sync(std::move(rounds), std::exchange(awaiting_sync_, {})));

@@ -165,6 +165,43 @@ TEST(Detours, LetAFirstHolderReachAnotherThatItCannotHear) {
   EXPECT_TRUE(holders[3]->stores(Key{}));
 }
 
+// A holder takes a range's writes only from its members, and the two peers' ranges differ in those.
+TEST(Detours, LetFirstHoldersReachOthersInAllTheRangesThatTheyShare) {
+  TestNetwork network(12, 6);
+  // A founding gives many ranges the same holders, and repairs mix them.
+  for (const size_t lost : {2, 5, 8, 11}) {
+    network.peers[lost].kill();
+    network.world.run_for(30s);
+    network.add();
+    network.settle();
+  }
+  size_t pairs = 0;
+  for (TestPeer* first : network.live()) {
+    for (TestPeer* other : network.live()) {
+      std::vector<RangeStatus> shared = first->dht().status().ranges;
+      std::erase_if(shared, [&](const RangeStatus& range) {
+        return other == first || range.serving.front() != first->dht().self() ||
+               std::ranges::count(range.serving, other->dht().self()) == 0;
+      });
+      if (shared.size() < 2) {
+        continue;
+      }
+      ++pairs;
+      network.world.fabric().partition({first->host.address()}, {other->host.address()});
+      Batch for_all;
+      for (const RangeStatus& range : shared) {
+        EXPECT_TRUE(network.put(*first, range.range.first, "value", 3s));
+        for_all.add({range.range.last(), "v", Version{1}, "posting"});
+      }
+      EXPECT_EQ(network.world.run(first->dht().write(for_all, {.deadline = first->host.clock().now() + 3s})).status,
+                WriteResult::Status::saved);
+      network.world.fabric().heal();
+      network.world.run_for(2s);
+    }
+  }
+  EXPECT_GT(pairs, 0);
+}
+
 TEST(Detours, BringOnlyTheNamedRunsRepliesToWrites) {
   TestNetwork network(5);
   const auto is_answered = [&](const PeerInfo& to, transport::Method method) {
