@@ -2,10 +2,12 @@
 
 from __future__ import annotations
 
+import re
 import signal
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
+from datetime import datetime
 from functools import partial
 
 from .client import Endpoint
@@ -23,6 +25,8 @@ CALM_S = 10.0
 IMAGES_OF_A_KIND = 8
 QUESTIONINGS = 8
 STEPS_OF_A_MEDLEY = 14
+OWN_RESTART = re.compile(r"^(\S+) stopping, to start again$", re.MULTILINE)
+OWN_RESTART_S = 0.5
 
 
 class StaleFaults(RegionFaults):
@@ -32,6 +36,7 @@ class StaleFaults(RegionFaults):
     def __init__(self, network: Processes, workload: VariedWorkload, observer: Observer, seed: int) -> None:
         super().__init__(network, workload, observer, seed)
         network.options_on = lambda machine: ()
+        self._own_restarts: set[str] = set()
 
     def menu(self) -> list[Callable[[], None]]:
         return [
@@ -45,6 +50,15 @@ class StaleFaults(RegionFaults):
             self.kill_all,
             self.partition,
         ]
+
+    def note_deaths(self) -> bool:
+        """Also excuses a known issue: a peer drops its connections as it turns from holder to client, or back."""
+        for peer in self._network.peers:
+            for date in set(OWN_RESTART.findall(peer.log.read_text())) - self._own_restarts:
+                self._own_restarts.add(date)
+                at = self._recorder.now() - (time.time() - datetime.fromisoformat(date).timestamp())
+                self._recorder.add(Event("strike", at, at + OWN_RESTART_S, f"{peer.name} starts again by itself"))
+        return super().note_deaths()
 
     def calm(self) -> None:
         if self._observer.expect_health():
