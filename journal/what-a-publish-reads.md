@@ -31,4 +31,4 @@ A small catalogue is slower now: it takes three or four passes over the 256 shar
 
 ## What still grows
 
-The holders' scan, everything that was ever removed or renamed, and `--no-thumbnails`, for which any listing may be an earlier scan.
+The holders' scan, everything that was ever removed or renamed, the folder's index for [one file with `--replace`](bugs/delete-misses-an-unfinished-publish.md), and `--no-thumbnails`, for which any listing may be an earlier scan.

@@ -5,8 +5,8 @@
 **Cause.** The picture had its note and its record, and not yet its catalogue entry. The sync asked only the catalogue whether a noted listing was live.
 
 **Fix.** It reads the record of each noted listing of its collections that the catalogue does not show as live. That also serves `--replace`, `--no-thumbnails` and `remove FOLDER`.
-Listings that the catalogue shows as ended are read too, since the unfinished publish may be their return. One file given alone with `--replace` reads no index, and so still goes by the catalogue.
+Listings that the catalogue shows as ended are read too, since the unfinished publish may be their return. One file given alone with `--replace` reads its folder's index for that, and takes the entries of its own name.
 
-**Cost.** One read for each listing of the folder that was replaced, renamed or removed. None for those that `--delete` ended.
+**Cost.** One read for each listing of the folder that was replaced, renamed or removed. None for those that `--delete` ended. A file that is given alone with `--replace` now takes time that grows with its folder. That was not timed, but [50,000 short notes](../notes.md#cost) once took 0.4 s.
 
-**Test.** `test_a_listing_that_the_catalogue_still_lacks_is_found`. Its case of a file that is given alone is expected to fail.
+**Test.** `test_a_listing_that_the_catalogue_still_lacks_is_found`.

@@ -11,7 +11,10 @@ We compare texts and not versions, since the sync does not learn the versions of
 
 **Cost.** No further request, unless a text has changed.
 
-**Still open.** The new names are all listed before the old ones end. A text that is cleared under the old name in that time stays under the new one. Nothing in the network tells that from a text which the new name was given meanwhile, so the sync would have to remember what it had copied. We did not try that.
+**Later.** The new names are all listed before the old ones end, and a text that was cleared under the old name in that time stayed under the new one. Nothing in the network tells that from a text which the new name was given meanwhile.
+So the sync now remembers what it has copied. If the ending fails on its version, it clears under the new name what has been cleared under the old.
 
-**Test.** `test_an_edit_that_overtakes_a_move_stands`. Two cases failed before, and the third is expected to fail.
+**Still open.** A sync that breaks off between the two forgets that, and the next one keeps the text.
+
+**Test.** `test_an_edit_that_overtakes_a_move_stands`. Its three cases failed before.
 `test_an_edit_that_the_pictures_other_file_lacks_keeps_its_listing` required the doubt for such an early edit. It now edits after the new name is listed, and asserts the same.

@@ -128,10 +128,7 @@ def test_a_removal_counts_as_later_than_a_deletion_though_the_run_number_was_los
 
 @pytest.mark.parametrize(
     "command",
-    [
-        *("publish f --delete", "publish f --replace", "publish f --no-thumbnails", "remove f"),
-        pytest.param("publish f/1.tif --replace", marks=open_bug("delete-misses-an-unfinished-publish")),
-    ],
+    ["publish f --delete", "publish f --replace", "publish f --no-thumbnails", "remove f", "publish f/1.tif --replace"],
 )
 def test_a_listing_that_the_catalogue_still_lacks_is_found(peer, client, scan, folder, command):
     (unfinished,) = client.listings(name="1.tif")

@@ -219,7 +219,7 @@ def test_a_listed_rescan_keeps_no_text_of_a_scan_that_is_removed_meanwhile(peer,
 
 @pytest.mark.parametrize(
     ("before", "title"),
-    [("PUT", ""), ("PUT", "Newer"), pytest.param("DELETE", "", marks=open_bug("move-brings-back-a-cleared-text"))],
+    [("PUT", ""), ("PUT", "Newer"), ("DELETE", "")],
     ids=["cleared before the move", "changed before the move", "cleared during the move"],
 )
 def test_an_edit_that_overtakes_a_move_stands(peer, client, folder, before, title):

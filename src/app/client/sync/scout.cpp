@@ -102,6 +102,10 @@ bool Scout::explore(BatchWorker& worker, size_t position) {
   }
 
   const NameTag name = tag_of(file.name);
+  // A folder's sync has read its index, which alone leads to a publish that has not reached the catalogue.
+  if (run_.replace && run_.is_alone) {
+    survey_.read_unfinished(worker.peer, file.collection, name);
+  }
   bool is_known = false;
   bool has_unlisted_page = false;
   bool has_new_page = false;

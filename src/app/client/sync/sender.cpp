@@ -4,6 +4,7 @@
 
 #include "app/client/label_change.h"
 #include "app/client/sync/notes.h"
+#include "app/client/sync/situation.h"
 #include "search/records/rank.h"
 #include "vision/features_format.h"
 
@@ -103,6 +104,35 @@ bool Sender::send(const Write& write, bool takes_name) {
     save_unless_overtaken(worker_.peer, request_to_undo(write, survey_.at(write.key).live));
   }
   return !is_void;
+}
+
+std::vector<Move> Sender::moves_by(const Write& write) const {
+  std::vector<Move> moves;
+  for (const Key from : write.continues) {
+    if (const Entry old = survey_.at(from); old.live && from.image == write.key.image) {
+      moves.push_back({from, write.key, old.live->texts});
+    }
+  }
+  return moves;
+}
+
+void Sender::hand_on_clearings(const Move& move) {
+  const std::optional<Listing> old = survey_.at(move.from).live;
+  std::optional<Listing> heir = survey_.at(move.to).live;
+  if (!old || !heir) {
+    return;
+  }
+  std::vector<Parameter> parameters{{"name", heir->name}};
+  for (const size_t text : left_out(file_)) {
+    if (old->texts[text].empty() && !move.texts[text].empty() && heir->texts[text] == move.texts[text]) {
+      heir->texts[text].clear();
+      parameters.emplace_back(kLabelTexts[text].first, std::optional(std::string()));
+    }
+  }
+  const std::string target = with_parameters("/v1/images/" + move.to.image.text(), parameters);
+  if (parameters.size() > 1 && save_unless_overtaken(worker_.peer, {.method = "PATCH", .target = target})) {
+    survey_.note_saved({.kind = Write::Kind::put, .key = move.to, .listing = *heir});
+  }
 }
 
 // It leaves out what the peer would keep or hand on anyway, so that an edit that has only just been made stands.

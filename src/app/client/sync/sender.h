@@ -8,6 +8,13 @@ namespace mosaic::app::client::sync {
 // It holds only for the version that the survey has read. REQUIRES: the entry is live.
 ClientRequest request_to_end(const Entry& entry, const Survey& survey);
 
+// A listing that has been saved under a new name, with these texts of the old one.
+struct Move {
+  Key from;
+  Key to;
+  Texts texts;
+};
+
 // One file's requests. They throw as PeerClient does.
 class Sender {
  public:
@@ -20,6 +27,10 @@ class Sender {
   // one that it continues has been removed, which leaves the write unsent or undone.
   // With `takes_name`, a put also ends whatever has been given its name since.
   bool send(const Write& write, bool takes_name);
+  // Those that the write begins.
+  std::vector<Move> moves_by(const Write& write) const;
+  // Clears the texts under the new name that the survey has since found cleared under the old one.
+  void hand_on_clearings(const Move& move);
 
  private:
   ClientRequest request_for(const Write& write, bool takes_name) const;

@@ -215,6 +215,14 @@ void Survey::read_if_unfinished(PeerClient& peer, Key key) {
   }
 }
 
+void Survey::read_unfinished(PeerClient& peer, Collection collection, NameTag name) {
+  for (const Key key : read_index(peer, collection)) {
+    if (key.name == name) {
+      read_if_unfinished(peer, key);
+    }
+  }
+}
+
 bool Survey::save(PeerClient& peer, NoteBatch& notes) {
   if (const std::lock_guard lock(first_batch_); !is_run_number_saved_) {
     // A later run may have overtaken this one.

@@ -34,6 +34,8 @@ class Survey {
   void confirm_note(PeerClient& peer, Key key);
   // A publish that broke off may have reached the record, and not yet the catalogue. Only its note leads there.
   void read_if_unfinished(PeerClient& peer, Key key);
+  // The same for all that the collection has noted under this name.
+  void read_unfinished(PeerClient& peer, Collection collection, NameTag name);
   // As the network has it now. The survey stays as it is.
   std::optional<Note> current_note(PeerClient& peer, Key key) const;
   // The listings of the file's name that have ended, but for namesakes from elsewhere.

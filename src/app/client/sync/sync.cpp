@@ -84,6 +84,7 @@ class Sync {
     std::optional<Rejected> failure;
     // The listings whose records or notes may have changed since they were read.
     std::vector<Key> overtaken;
+    std::vector<Move> moves;
   };
 
   bool has_met_all_urls() const {
@@ -232,6 +233,7 @@ class Sync {
     selection_.note_unread_files();
     for (size_t plans = 0; plans < kMostPlans; ++plans) {
       read_overtaken_listings();
+      hand_on_clearings();
       plan_ = make_plan(selection_.files, survey_.holdings_in_place(), run_, looks_);
       if (!save_overwritten_texts()) {
         continue;
@@ -265,6 +267,22 @@ class Sync {
       for (const NameTag name : names) {
         survey_.read_note_again(worker.peer, {name, image});
         survey_.confirm_note(worker.peer, {name, image});
+      }
+    });
+  }
+
+  // Only this run knows which texts it has copied, so no plan could tell them from those that were given since.
+  void hand_on_clearings() {
+    std::vector<size_t> positions;
+    for (size_t position = 0; position < progress_.size(); ++position) {
+      if (!progress_[position].moves.empty()) {
+        positions.push_back(position);
+      }
+    }
+    workers_.for_each(positions.size(), [&](BatchWorker& worker, size_t n) {
+      Sender sender(worker, survey_, *scout_, run_, positions[n], selection_.files[positions[n]]);
+      for (const Move& move : progress_[positions[n]].moves) {
+        sender.hand_on_clearings(move);
       }
     });
   }
@@ -407,6 +425,7 @@ class Sync {
           progress.overtaken = listings_behind(writes, file);
           return false;
         }
+        std::ranges::copy(sender.moves_by(write), std::back_inserter(progress.moves));
         progress.outcome.add(write, file, survey_);
         survey_.note_saved(write);
       }
