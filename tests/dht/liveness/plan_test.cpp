@@ -31,6 +31,7 @@ struct Row {
   std::string_view were_slow{};
   // These are in a second region of three.
   std::string_view elsewhere{};
+  std::string_view part_time{};
 
   bool is_due = true;
   // The serving holders, the filling ones, the suspended members and all the voters. Empty if no plan is made.
@@ -107,6 +108,7 @@ const std::vector<Row> kRows = {
      .silent_for = 75s,
      .has_mass_outage = true,
      .next = "ABC/H//ABCEFGH"},
+    {.rule = "a part-time witness makes way for one that stays up", .part_time = "G", .next = "ABCD///ABCDEFH"},
     {.rule = "the small side of a partition does not try", .silent = "CDEF", .silent_for = 10s, .is_due = false},
 
     {.rule = "a holder returns after 3 s on time", .suspended = "D", .on_time = 3s, .next = "ABC/D//ABCDEFG"},
@@ -135,6 +137,9 @@ Config config_of(const Row& row) {
   }
   for (const char name : row.elsewhere) {
     config.members[place_of(name)].peer.region = 1;
+  }
+  for (const char name : row.part_time) {
+    config.members[place_of(name)].peer.is_part_time = true;
   }
   config.record_holders();
   return config;
