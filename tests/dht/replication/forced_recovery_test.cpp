@@ -543,6 +543,24 @@ TEST(ForcedRecovery, OverrulesADiskAtWhoseAddressAnEmptyFolderHasStoodIn) {
   network.settle(120s);
 }
 
+TEST(ForcedRecovery, LeavesAnOverruledCopyUntilItHasBeenSetAside) {
+  TestNetwork network(30);
+  const std::vector<TestPeer*> holders = network.holders(kKey);
+  TestPeer& back = *holders.front();
+  ASSERT_TRUE(network.put(back, kKey, "unread"));
+  std::ranges::for_each(holders, &TestPeer::kill);
+  network.world.run_for(15s);
+  ASSERT_EQ(network.world.run(network.live().front()->dht().force_recovery()).failure, std::nullopt);
+  network.settle(120s);
+
+  back.start();
+  // So nothing sets it aside.
+  back.running->tasks.cancel_all();
+  network.world.run_for(2min);
+  ASSERT_TRUE(back.dht().overruled_copies().overlap(Range::around(kKey, Range::kMaxDepth)));
+  EXPECT_TRUE(back.stores(kKey));
+}
+
 // As it does if it hears of a recovery on its way out.
 TEST(LeavingAlone, FailsIfThePeerComesToOweDataMeanwhile) {
   TestNetwork network(6);

@@ -287,7 +287,10 @@ TEST(OpenLevel, OfAnotherNetworkWithTheSameSecretOpensNothing) {
   network.settle();
   ASSERT_EQ(network.count_at(kNext.highest), 4);
   const transport::Contact other{network.peers[0].host.address()};
-  EXPECT_FALSE(network.world.run(network.peers[4].running->rpc.call(other, method::kProbe, {}, {})));
+  // One peer's word would open nothing in any case.
+  for (size_t stranger = 4; stranger < 8; ++stranger) {
+    EXPECT_FALSE(network.world.run(network.peers[stranger].running->rpc.call(other, method::kProbe, {}, {})));
+  }
   EXPECT_EQ(network.count_at(kLevel), 4);
 }
 
