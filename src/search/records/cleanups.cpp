@@ -66,7 +66,9 @@ Task<> Cleanups::begin_in_turn() {
   }
   while (!waiting_.empty()) {
     co_await Sleep(clock, std::max(waiting_.front().due, began_at_ + runtime_.random.jitter(gap_)) - clock.now());
-    if (std::exchange(search_traffic_, admission_.search_traffic()) != admission_.search_traffic()) {
+    // Not all reads, since chores such as the surveys for merges send some every few seconds.
+    const uint64_t search_traffic = admission_.counters().searches_admitted + store_.totals().lookups;
+    if (std::exchange(search_traffic_, search_traffic) != search_traffic) {
       searched_at_ = clock.now();
     }
     const bool is_quiet = admission_.queue() < kUnnoticedQueue || clock.now() > searched_at_ + kRest;

@@ -8,6 +8,7 @@
 
 #include "dht/dht.h"
 #include "search/records/layout.h"
+#include "storage/disk_store.h"
 
 namespace mosaic::search {
 
@@ -19,8 +20,8 @@ class Cleanups {
   // It returns false if no further one can begin just now.
   using Begin = std::function<bool(ImageId)>;
 
-  Cleanups(Runtime& runtime, dht::Admission& admission, Begin begin)
-      : runtime_(runtime), admission_(admission), begin_(std::move(begin)) {}
+  Cleanups(Runtime& runtime, dht::Admission& admission, const storage::DiskStore& store, Begin begin)
+      : runtime_(runtime), admission_(admission), store_(store), begin_(std::move(begin)) {}
 
   void add(ImageId id, layout::Tag publisher);
   size_t size() const { return waiting_.size(); }
@@ -41,6 +42,7 @@ class Cleanups {
 
   Runtime& runtime_;
   dht::Admission& admission_;
+  const storage::DiskStore& store_;
   Begin begin_;
   std::deque<Waiting> waiting_;
   std::map<layout::Tag, size_t> counts_;

@@ -95,7 +95,7 @@ Finisher::Finisher(Runtime& runtime, dht::Dht& dht, storage::DiskStore& store, i
       store_(store),
       index_(index),
       pace_(kFewestWorkers),
-      cleanups_(runtime, dht.admission(), std::bind_front(&Finisher::begin_cleanup, this)) {
+      cleanups_(runtime, dht.admission(), store, std::bind_front(&Finisher::begin_cleanup, this)) {
   dht.add_write_guard([this](const dht::Entry& entry) { return guard(entry); });
   dht.set_write_reporter([this](const dht::Entry& entry) {
     return entry.name.starts_with(layout::kProbeKind) ? receipt_for_probe(store_, entry)

@@ -124,6 +124,24 @@ TEST_F(ABulkRemoval, SlowsNoOtherPublisher) {
   EXPECT_LT(simulation.world.now() - began, 300ms);
 }
 
+// The surveys for merges are reads too, and pass for no searches.
+TEST_F(ATakedown, IsNotSlowedByShortQueuesWhileNobodySearches) {
+  search::Publisher& publisher = peer.node->publisher();
+  for (int i = 0; i < 4000; ++i) {
+    ASSERT_TRUE(simulation.world.run(publisher.publish({.descriptors = fresh(2)}, {.name = "batch"}, soon())));
+  }
+  simulation.require_settling();
+  ASSERT_TRUE(simulation.world.run(publisher.remove_named("batch", soon() + 50s)));
+  const Time began = simulation.world.now();
+  while (peer.node->store().totals().postings > 0 && simulation.world.now() < began + 60s) {
+    for (Peer* any : simulation.cluster.running()) {
+      any->node->rpc().note_wait(3ms);
+    }
+    simulation.run_for(5ms);
+  }
+  EXPECT_LT((simulation.world.now() - began) / 1s, 15);
+}
+
 TEST_F(ATakedown, IsCleanedUpThoughSearchesQueueThroughout) {
   std::generate_n(std::back_inserter(doomed), 40, [this] { return publish(fresh(8)); });
   const auto run_with_queues = [&](Duration length) {
