@@ -1,6 +1,7 @@
 #include "dht/directory/live_routes.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace mosaic::dht {
 namespace {
@@ -31,7 +32,8 @@ const LiveRoutes::Entry& LiveRoutes::hear(const RouteRow& row, Epoch epoch, std:
   }
   Entry& entry = entries_.at(row.range());
   if (epoch >= entry.epoch) {
-    const bool agrees = std::ranges::equal(holders, routes_.holders(row));
+    const auto serves = [&](PeerId id) { return std::ranges::count(holders, id) > 0; };
+    const bool agrees = std::ranges::equal(holders, routes_.holders(row) | std::views::filter(serves));
     entry = {epoch, std::move(holders), now, agrees ? now : entry.agreed_at};
   }
   return entry;

@@ -14,7 +14,8 @@ class LiveRoutes {
     Epoch epoch = 0;
     std::vector<PeerId> holders;
     Time heard_at;
-    // When it last had the holders of the gossiped route, or else when it was made.
+    // When it last had only holders of the gossiped route, in that order, or else when it was made. Absences do not
+    // count, since the absent peers' own rows tell of them.
     Time agreed_at;
   };
 

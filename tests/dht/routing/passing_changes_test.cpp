@@ -66,6 +66,12 @@ TEST_F(PassingChanges, AreGossipedOnceTheyHaveLasted) {
   EXPECT_EQ(known_to(kStranger), (Peers{1, 2, 3, 0}));
 }
 
+TEST_F(PassingChanges, ThatOnlyLeaveOutSuspendedHoldersAreNeverGossiped) {
+  hold({1, 2, 3}, {0}, 245s);
+  hold({2, 3, 4}, {0, 1});
+  EXPECT_EQ(known_to(kStranger), (Peers{0, 1, 2, 3}));
+}
+
 TEST_F(PassingChanges, AreNotThoseThatReplaceOrAddAHolderOrLeaveOnlyOne) {
   for (const auto& [serving, away] : std::vector<std::pair<Peers, Peers>>{
            {{1, 2, 3}, {4}}, {{1, 2, 3, 4}, {}}, {{1, 2, 3, 4, 5}, {}}, {{3, 6, 7}, {1, 2, 4, 5}}}) {
