@@ -66,9 +66,9 @@ From 5 s after a flood of three times the load, a build with 1 to 4 saved 96% of
 
 - The round trip that is borne is 5 s among 16 machines, as before, and falls with the square of their number. Among few machines each is missed, and `bench/starved.py` shows that waiting is then right.
 - No machine is suspended this way once over an eighth are known to have as long a queue. Grades come late, so a sudden flood can take out more.
-- A holder stays out only if its line has lost or queued replies within five minutes. Otherwise a laptop on a jittery line would never return from one stall.
+- A holder stays out only if its line has lost or queued replies within three minutes. Otherwise a laptop on a jittery line would never return from one stall.
 
-**What it costs.** A range has three copies for up to five minutes where it had them for 8 to 96 s. A lagging holder's lease ends sooner, so a reader that has no other holder rechecks it more often.
+**What it costs.** A range has three copies for up to three minutes more than the 8 to 96 s of before. We began with five, and a seed then missed the bound on recovery. A lagging holder's lease ends sooner, so a reader that has no other holder rechecks it more often.
 
 ## Hearings
 

@@ -57,7 +57,8 @@ inline constexpr Duration kQueueOnTrial = 200ms;
 inline constexpr std::array<Duration, 4> kProbations = {2s, 8s, 32s, 64s};
 inline constexpr Duration kRelapseWithin = 1min;
 // A holder whose line has failed stays out for as long as it lags, up to this. Each relapse holds up every publish.
-inline constexpr Duration kStarvedFor = 5min;
+// With the longest probation after it, its ranges still have four copies again within five minutes.
+inline constexpr Duration kStarvedFor = 3min;
 // On time for this long, a peer counts as keeping up.
 inline constexpr Duration kSteadyAfter = 8s;
 // By then a holder that only stalled is back, so among teams a stand-in copies nothing until then.
