@@ -28,7 +28,7 @@ An entry's figures and names are those of its day. The current figures are in [P
 | the verdict | [scores](scores.md), [when geometry says `copy`](copy-verdict.md), [insets](insets.md), [photographs of works](photographs-of-works.md), [further views](closer-look.md), [figures for each edit](matching-trials.md), [related pictures](related-pictures.md), [shots on another day](shots-on-another-day.md) |
 | what a search asks | [pruning](pruning.md), [a second look](second-look.md) → [one look](one-look.md) → [packing lookups by team](packing.md), [twins](twins.md), [asking fewer teams](fewer-teams.md), [the bodies of strangers](bodies-of-strangers.md), [one exact descriptor](lone-descriptors.md), [among 400 million images](density.md) |
 | what it costs | [beside Faiss](search-cost.md), [two round trips](two-rounds.md), [the asker's thread](the-askers-time.md), [an asker among 60,000 peers](cold-asker.md), [spare cores](spare-cores.md), [warm wake-ups](warm-wake-ups.md), [what wakes a peer](what-wakes-a-peer.md) |
-| vocabulary | [the handover](handover.md), [when words change](word-policy.md) → [fewer and longer words](one-look.md), [when a hot word splits](fewer-splits.md) → [reads that hurt nobody](harmless-reads.md), [border merges](border-merges.md), [checks on real peers](vocabulary-checks.md) |
+| vocabulary | [the handover](handover.md), [when words change](word-policy.md) → [fewer and longer words](one-look.md), [when a hot word splits](fewer-splits.md) → [reads that hurt nobody](harmless-reads.md), [new hot words](new-hot-words.md), [border merges](border-merges.md), [checks on real peers](vocabulary-checks.md) |
 | store | [the store](store.md), [cells and signatures](cells.md), [larger than memory](cold-reads.md), [restarts that read only what changed](restarts.md), [a peer in 64 MiB](peer-memory.md), [packed codes](packed-codes.md) |
 
 ## Collections
@@ -58,7 +58,7 @@ An entry's figures and names are those of its day. The current figures are in [P
 | subject | entries |
 | --- | --- |
 | transport | [one datagram RPC](transport.md), [format 5](datagram-format-5.md), [cheap messages](cheap-messages.md), [what the kernel promises](what-the-kernel-promises.md) |
-| gossip | [lasting links](gossip.md) → [an idle peer's upkeep](upkeep.md), [a budget and a tree](gossip-budget.md), [routes without suspensions](routes-without-suspensions.md) |
+| gossip | [lasting links](gossip.md) → [an idle peer's upkeep](upkeep.md), [a budget and a tree](gossip-budget.md), [routes without suspensions](routes-without-suspensions.md), [the news after a loss](news-after-a-loss.md) |
 | overload | [the first door](overload.md) → [one retry account](retries-and-overload.md) → [a door that hears every datagram](door.md) → [pressure](pressure.md) → [the age of datagrams](door-by-age.md), [short buffers](short-buffers.md), [a flood's first sign](first-sign-of-a-flood.md), [a constant control plane](constant-control.md), [publishes through faults](publishes-through-faults.md), [work caused by failure](overload-collapse.md), [remedies at full size](full-size-collapse-remedies.md) |
 | volunteers | [slow lines](home-peers.md) → [a limit that sets itself](upload-gauge.md), [reaching a sponsor](go-betweens.md), [joining from home](joining-from-home.md), [changing addresses](changing-addresses.md), [relays](relays.md), [members](members.md), [a second word](a-second-word.md), [peers that missed the first stewards](first-stewards.md), [naming another version](naming-another-version.md), [rolling upgrades](rolling-upgrades.md) → [one new level](one-new-level.md) |
 | the program | [HTTP and the start](http-and-peer.md), [founding without stragglers](founding-without-stragglers.md), [health](health.md), [the manual](manual.md) |

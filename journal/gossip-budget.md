@@ -127,7 +127,7 @@ News beyond a link's **allowance** waits, and the topics that are behind share i
 
 [Congestion](door-by-age.md#the-rules-in-070) of 60 ms halves these rates, and more lowers them further. A peer passes the news on to at most six of its own machine.
 
-Unused allowance is saved for 10 s. For news of peers it is 6 minutes, so that all hear quickly of an outage, and for catching up 5.
+Unused allowance is saved for 10 s. For news of peers it is 6 minutes, so that all hear quickly of an outage, and for catching up 5. A change of a peer's flags is [abridged](news-after-a-loss.md).
 
 A table that has doubled within the last 3 minutes is being filled, as after a start, a founding or an import of words. Its
 additions are exempt from the budget, wait at most 1 s at a link, and pass at up to 10,000 facts or 1 MB a second.
@@ -139,8 +139,10 @@ So from 96 peers on, a route goes on naming a holder that is suspended or has re
 
 | change to a range | its route is gossiped |
 | --- | --- |
-| a holder is replaced or added, or the range splits or is rebuilt | at once |
-| a holder is suspended, restarts or returns; another stands in for it, or becomes the first holder | only if that lasts for 2 to 4 minutes, or fewer than two of the named holders serve |
+| the range splits or is rebuilt | at once |
+| a holder is replaced or added | once no newcomer is filling, or after 2 to 4 minutes. At once if the replaced one is not listed as gone or slow |
+| a holder is suspended, restarts or returns | only if fewer than two of the named holders serve |
+| another stands in for it, or the order changes | also if that lasts for 2 to 4 minutes |
 
 Readers pass over a peer that is listed as gone or slow, and writers try the next in line. A holder that is asked in vain says who serves just now, which the asker keeps for 10 s.
 [The journal](routes-without-suspensions.md) has the figures.
