@@ -26,7 +26,7 @@ And it met them twice: the tombstones were only sent once the postings were save
 | --- | --- |
 | **send postings and tombstones side by side** | See below. Versions decide between them, so their order never mattered. |
 | let the news of words save up its allowance | 5,989 lookups in place of 6,139. Not kept. |
-| that, and no centres in redirects, which halves the questions for a second word | 8,848. Not kept. |
+| that, and no centres in redirects, which saves four fifths of the questions for a second word | 8,848. Not kept. |
 | choose successors whose teams are all quick | By arithmetic, one try in thousands succeeds for 64 teams, and a machine that has just become slow is not known. Not built. |
 
 | 32 hot words, two seeds | until the word retires: median, worst | thousands of lookups at its busiest holder: median, worst | words over 32,000 |
