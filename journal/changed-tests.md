@@ -759,3 +759,4 @@ Nobody else has read these edits.
 | --- | --- |
 | `test_the_network_view_shows_peers_and_splits` | The same steps and assertions, on an empty network. On the shared one, no word had to split. |
 | `test_a_recovery_fails_and_loses_nothing_while_a_survivors_disk_is_full` | The same assertions. The set-up gives the log's spare blocks back before it fills the disk, and requires the store's own report of a failed write, where any line with "space" did. |
+| `Providers.TheLargestFailsAfterRepairsAndJoinsAndEveryRangeAnswers` | The same bound of 60 epochs a minute, over four minutes in place of one. It is there for moves that undo each other, which never end. Five seeds had 19 to 128 in the first minute and 0 to 46 in the next four, so it passed by its seed. |

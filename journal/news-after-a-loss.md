@@ -62,6 +62,11 @@ The datagrams of this rig are nearly empty, so the last column shows for how lon
 
 The price is that a long suspension no longer counts as a missing copy in a large network's health. The peer is still named as slow there.
 
+## Returning over a long path
+
+A suspended holder stays out while it has any grade. Machines 150 ms apart get grades of 1 to 6 ms from jitter alone, so in `audited_partition` a peer that had been cut off was still out 75 s after the heal.
+A grade now counts only beyond a sixteenth of the round trip, or 10 ms. A fixed 10 ms had been tried, and let starved machines next door return too soon.
+
 ## What is left
 
 **With the cut and starved machines together, 6% of the routes still name a wrong holder after four minutes:** 123, where it was 154. Ranges that seem short fell from 60 to 13.

@@ -7,7 +7,7 @@ It does not show on one computer:
 | try | result |
 | --- | --- |
 | as many simulated peers, machines and sites, which start over 5 s and all join through the founder | ready after 22 s |
-| 1,440 on 12 machines, which each join through their first peer: `lost_machine --machines 12 --peers-on-each 120 --apart-ms 150 --seconds 0` | 22 s |
+| the same, where each machine joins through its first peer: `lost_machine --machines 23 --peers-on-each 261 --apart-ms 150 --seconds 0`, which takes half an hour and 8 GB | 31 s |
 | the founder's dealing of 6,003 peers, with seven mixes of areas | under 0.1 s of CPU |
 
 So our first guess was wrong, that the peers' changes of region wait for the gossip's budget. The simulator has no knocks, no members' keys and no cost of computing.

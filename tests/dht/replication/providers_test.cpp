@@ -44,10 +44,11 @@ TEST_P(Providers, TheLargestFailsAfterRepairsAndJoinsAndEveryRangeAnswers) {
     EXPECT_LE(count_there(&Member::votes), 3);
     EXPECT_LE(count_there(&Member::holds), 2);
   }
-  // Balancing may still move a few ranges, but providers and areas must not undo each other's moves.
+  // Balancing may still move a few ranges, but providers and areas must not undo each other's moves. That would
+  // never end, whereas one minute may fall into a last round of balancing.
   const uint64_t epochs = geography.epochs_decided();
-  network.world.run_for(1min);
-  EXPECT_LT(geography.epochs_decided(), epochs + 60);
+  network.world.run_for(4min);
+  EXPECT_LT(geography.epochs_decided(), epochs + (4 * 60));
 
   for (TestPeer* peer : network.live()) {
     if (peer->options.provider == kLargest) {
