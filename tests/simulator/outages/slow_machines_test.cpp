@@ -188,8 +188,7 @@ TEST_F(SlowAmongManyMachines, AreBorneIfAQuarterOfAllAreKnownToHaveQueues) {
 }
 
 TEST_F(SlowAmongManyMachines, ReturnOnlyOnceTheyHaveStoppedLagging) {
-  // Two could share a team, and its stand-in would then take the place of one.
-  const std::vector<Peer*> lagging = begin_to_lag(1);
+  const std::vector<Peer*> lagging = begin_to_lag(2);
   const size_t seats = count_seats(lagging);
   set_queues(400ms);
   run(8s);
