@@ -257,7 +257,8 @@ Task<> Leases::exchange(Message message) {
   heartbeat.set_deaf(neighbours_.unanswered_for(to.incarnation, asked_at) >
                      kLease + neighbours_.excuse(neighbour.stall));
   neighbour.awaited_until = asked_at + neighbours_.stretch(heartbeat.deaf() ? kHeartbeatInterval : kAskWitnessesAfter);
-  heartbeat.set_round_trip(std::max(neighbour.round_trip, 0us) / 1us);
+  // One from before a suspension would pass for a queue, and have this peer suspended again.
+  heartbeat.set_round_trip(std::max(neighbour.recent_round_trip(asked_at), 0us) / 1us);
   heartbeat.set_margin_ms(to_wire_ms(margin_));
   *heartbeat.mutable_strain() = context_.strain_for(to.incarnation);
   *heartbeat.mutable_load() = loads_.own();
