@@ -334,8 +334,9 @@ wire::HeartbeatReply Leases::answer(transport::Contact from, const wire::Heartbe
     }
     reply.add_verdicts(granted ? wire::GRANTED : wire::REFUSED);
   }
+  caller.stated_round_trip = heartbeat.round_trip() * 1us;
   if (caller.promised_from == asked_at && caller_) {
-    caller.round_trip = heartbeat.round_trip() * 1us;
+    caller.round_trip = caller.stated_round_trip;
     caller.least_round_trip =
         std::min(caller.least_round_trip, caller.round_trip > 0us ? caller.round_trip : kLongestReply);
     context_.rpc.note_call_from(from.address, caller.round_trip);

@@ -28,6 +28,8 @@ struct Neighbour {
   uint64_t stamp = 0;
   std::optional<Time> replied_at;
   Duration round_trip{};
+  // The same of its own last call, as its next heartbeat stated it.
+  Duration stated_round_trip{};
   // When this peer sent the reply that the neighbour's last promises were for.
   std::optional<Time> promised_from;
   // How far it wants its ends to lie beyond their renewal.

@@ -105,7 +105,7 @@ void Inquests::look_for_queues() {
 // One holder of a team calls all the others, and says what that takes. The way to another continent is no queue.
 Duration Inquests::queue_to(Incarnation run) const {
   const Neighbour& known = context_.neighbours[run];
-  const Duration stated = known.promised_from > context_.now() - kListenFor ? known.round_trip : 0s;
+  const Duration stated = known.promised_from > context_.now() - kListenFor ? known.stated_round_trip : 0s;
   return std::max(context_.neighbours.lateness(run, context_.now()), stated - context_.neighbours.stretch(0s)) -
          std::min(known.least_round_trip, kLateAfter);
 }
