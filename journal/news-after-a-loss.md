@@ -65,7 +65,7 @@ The price is that a long suspension no longer counts as a missing copy in a larg
 ## Returning over a long path
 
 A suspended holder stays out while it has any grade. Machines 150 ms apart get grades of 1 to 6 ms from jitter alone, so in `audited_partition` a peer that had been cut off was still out 75 s after the heal.
-A grade now counts only beyond a sixteenth of the round trip, or 10 ms. A fixed 10 ms had been tried, and let starved machines next door return too soon.
+A grade now counts only beyond a sixteenth of the round trip, or 10 ms. A fixed 10 ms had been tried, and given up, because a starved holder shows little lag once its queue has gone.
 
 ## What is left
 

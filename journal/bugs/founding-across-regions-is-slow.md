@@ -8,7 +8,8 @@ It does not show on one computer:
 | --- | --- |
 | as many simulated peers, machines and sites, which start over 5 s and all join through the founder | ready after 22 s |
 | the same, where each machine joins through its first peer: `lost_machine --machines 23 --peers-on-each 261 --apart-ms 150 --seconds 0`, which takes half an hour and 8 GB | 31 s |
+| [real peers](../experiments/found_apart.py) with 24 machine labels, on five cores: 600, 600 that lose 3% of their datagrams, and 1,200 | 20, 23 and 29 s. 600 without the delay took 14 |
 | the founder's dealing of 6,003 peers, with seven mixes of areas | under 0.1 s of CPU |
 
-So our first guess was wrong, that the peers' changes of region wait for the gossip's budget. The simulator has no knocks, no members' keys and no cost of computing.
+So our first guess was wrong, that the peers' changes of region wait for the gossip's budget. Each of those is one run, and none has both the size and the real machines' costs.
 To show it, give `bench/machines` hosts that are that far apart, with the step `found`, and keep the founder's log. No test plays it.
