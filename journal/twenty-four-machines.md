@@ -128,3 +128,40 @@ We then put 150 ms between three sites and founded anew. [That took 188 s](bugs/
 
 **The question.** Do 6,000 peers without labels, in three regions 150 ms apart, answer half their share within one far round trip? And does the release carry its share as a step, three times of three?
 One computer cannot carry them. The budget that is left pays for nine minutes of these machines, and for no larger cluster.
+
+**Both, yes.** It ran e7cfd02e with default settings, and cost 20 core-hours. Each spell began as a step and lasted 20 s. No answer was wrong. [The summaries](experiments/twenty_four_machines) are `fifth-near.txt` and `fifth-regions.txt`.
+
+| | starved machines | searches complete | p50; p99, ms | times the limit | publishes saved | their p50; p99, s | datagrams |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| the share | 2 | 100% | 18; 72 | 1.7; 1.4 | 100% | 1.0; 1.1 | 41 |
+| again | 5 | 100% | 16; 80 | 1.6; 1.5 | 100% | 1.0; 1.1 | 39 |
+| again | 5 | 100% | 13; 122 | 1.3; 2.3 | 100% | 1.0; 1.8 | 39 |
+| three regions, half the share | 4 | 100% | 151; 202 | | 100% | 2.1; 2.4 | 23 |
+| again | 1 | 100% | 151; 174 | | 100% | 2.0; 2.2 | 22 |
+| the target for regions | | | 160; 250 | | | | |
+
+The limit was 10 and 53 ms: bare processes on the same machines, whose searches each waited for 32. Across regions it is the far round trip of 150 ms, and we measured no floor there.
+The peers count the phases below in buckets that are a fifth wide, so those differ a little from the generator's figures.
+
+| ms until, median / p99 | the share, five machines starved | three regions |
+| --- | --- | --- |
+| a search is planned | 1.0 / 4.1 | 1.1 / 6.1 |
+| its first lookups are sent | 1.9 / 11 | 2.2 / 14 |
+| half are answered | 5.8 / 38 | 5.3 / 52 |
+| 90% | 8.6 / 47 | 10 / 99 |
+| the last | 13 / 60 | 17 / 150 |
+| records are read and compared | 15 / 75 | 20 / 159 |
+| it is answered | 15 / 75 | 163 / 199 |
+
+| the median machine (the worst tenth) | the share, five machines starved | three regions |
+| --- | --- | --- |
+| peers computing | 9% (11) | 6% (7) |
+| sending: peers in the kernel | 6% (7) | 4% (6) |
+| tunnels, generators and all else | 10% (11) | 8% (9) |
+| waiting for the disk | 1.0% (1.7) | 0.8% (1.8) |
+| waiting for the host | 8% (36) | 6% (42) |
+| idle, waiting for others | 63% (39) | 75% (37) |
+
+**The last were on slower machines.** In 41 to 60% of the searches the last lookup had first gone to the same three, whose hosts took 31 to 44% of their time. Across regions, lookups and records stay near, and only the hearing goes far.
+
+Still missed: 35 datagrams, and 250 lookups a second at the busiest peer, which served 441 to 484 at the share. The founding across regions took 21 s, so the 188 s of the fourth borrowing did not come again.

@@ -2,6 +2,8 @@
 
 6,003 peers without labels, on 23 machines at three sites 150 ms apart, were all ready after 188 to 191 s. Without the delay it took 15 s. That is one run, and its logs were not kept.
 
+[A later run](../twenty-four-machines.md#the-fifth-borrowing) of 6,000 peers on such machines took 21 s. Nothing was mended on purpose in between, so the cause is unknown.
+
 It does not show on one computer:
 
 | try | result |
