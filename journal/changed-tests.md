@@ -559,7 +559,6 @@ A tester, a model that wrote none of these changes, [read them](breaking-0.7.0.m
   Stricter: a story checks the whole catalogue. **Weaker:** it gives the plan all holdings, so it does not play which notes the survey reads, the sender, the cache, real looks, or hard and soft links. The stories alone catch 14 of the 18 mutations of sync.toml, and the random histories the other 4.
   To close that gap, tests/system/test_sync_stories.py plays every fourth story on real peers (59 cases, 28 s), and all with MOSAIC_ALL_STORIES=1 (253 passed, 106 s). With it the real tests take 163 s, for 265. Links are still played only by the tests that stayed.
 
-
 ## Changed with the juries, quick suspensions and roll calls
 
 ### Suspensions
@@ -760,3 +759,11 @@ Nobody else has read these edits.
 | `test_the_network_view_shows_peers_and_splits` | The same steps and assertions, on an empty network. On the shared one, no word had to split. |
 | `test_a_recovery_fails_and_loses_nothing_while_a_survivors_disk_is_full` | The same assertions. The set-up gives the log's spare blocks back before it fills the disk, and requires the store's own report of a failed write, where any line with "space" did. |
 | `Providers.TheLargestFailsAfterRepairsAndJoinsAndEveryRangeAnswers` | The same bound of 60 epochs a minute, over four minutes in place of one. It is there for moves that undo each other, which never end. Five seeds had 19 to 128 in the first minute and 0 to 46 in the next four, so it passed by its seed. |
+
+### For [edits that hide their original](bugs/edits-hide-their-original.md) and [conditional notes](conditional-notes.md)
+
+| test | change |
+| --- | --- |
+| `test_edits_that_are_only_similar_to_another_edit_do_not_hide_the_original` | The partial fix could make this expected failure pass by luck, so it became two. Among 300 such edits, 40 of 60 searches must now find the original: 51 to 59 did in 24 runs, and 0 to 21 in 6 without the fix. Its own assertion stays a strict expected failure, among 400 more blurred edits: 15 to 36 of 60 in 24 runs. |
+| `test_a_rescan_in_the_folder_that_synced_first_gets_the_texts`, `test_an_edit_that_overtakes_a_move_stands`, `test_a_listing_that_the_catalogue_still_lacks_is_found` | Each had a case that was expected to fail, and now passes unchanged. |
+| the mutation `note-order-unguarded` | The same mutation of the rewritten line. |

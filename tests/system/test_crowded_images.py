@@ -196,21 +196,29 @@ def test_one_result_is_a_copy_if_a_longer_answer_has_any(site):
         assert one["results"] or not many["results"]
 
 
-@open_bug("edits-hide-their-original", sometimes=True)
-def test_edits_that_are_only_similar_to_another_edit_do_not_hide_the_original(site):
+def edit_of(original, seed, kept, noise):
+    part = np.random.default_rng(seed).permutation(original)[:kept]
+    return np.concatenate([blurred(part, noise, seed), descriptors(seed, 151 - kept)])
+
+
+def count_finds(peer, original, image, **options):
+    """Of 60 searches by heavy edits."""
+    searches = [partial(peer.search, edit_of(original, seed, 75, 16), **options) for seed in range(1000, 1060)]
+    return sum(image in [result["id"] for result in complete(search)["results"]] for search in searches)
+
+
+def test_most_heavy_edits_find_the_original_among_edits_that_are_only_similar_to_them(site):
     peer, *_ = site.found(3)
-    original = descriptors(1, 150)
+    image = peer.save(original := descriptors(1, 150))
+    each(peer.save, [edit_of(original, seed, 120, 5) for seed in range(100, 400)])
+    assert count_finds(peer, original, image) >= 40
 
-    def edit(seed, kept, noise):
-        part = np.random.default_rng(seed).permutation(original)[:kept]
-        return np.concatenate([blurred(part, noise, seed), descriptors(seed, 151 - kept)])
 
-    def count_found():
-        searches = [partial(peer.search, edit(seed, 75, 16), min_score=0.5) for seed in range(1000, 1020)]
-        return sum(bool(complete(search)["results"]) for search in searches)
-
-    peer.save(original)
-    alone = count_found()
-    require(alone >= 15, "the original is no copy even when alone")
-    each(peer.save, [edit(seed, 120, 5) for seed in range(100, 200)])
-    assert count_found() >= alone
+@open_bug("edits-hide-their-original")
+def test_blurred_edits_do_not_hide_the_original(site):
+    peer, *_ = site.found(3)
+    image = peer.save(original := descriptors(1, 150))
+    alone = count_finds(peer, original, image, min_score=0.5)
+    require(alone >= 45, "the original is no copy even when alone")
+    each(peer.save, [edit_of(original, seed, 105, 8) for seed in range(100, 500)])
+    assert count_finds(peer, original, image, min_score=0.5) >= alone
