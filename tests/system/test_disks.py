@@ -26,13 +26,16 @@ from .timing import each, meanwhile, steadily, timed, until
 NOBODY = 65534
 
 
-def fill(peers, threads, quiet_seconds):
-    """Publishes until nothing has been saved for that long, and returns the ids."""
+def fill(peers, threads, quiet_seconds, at_least=0):
+    """Publishes until nothing has been saved for that long, and returns the ids.
+
+    Before `at_least` are saved, a quiet spell is taken for a pause of the machine.
+    """
     ids, seeds, last_saved = [], itertools.count(), time.monotonic()
 
     def publish(thread):
         nonlocal last_saved
-        while time.monotonic() < last_saved + quiet_seconds:
+        while time.monotonic() < last_saved + (quiet_seconds if len(ids) >= at_least else 90):
             answer = peers[thread % len(peers)].publish(clustered(next(seeds)), deadline_ms=2000)
             if answer.status == 200:
                 ids.append(answer.body["id"])
@@ -41,6 +44,7 @@ def fill(peers, threads, quiet_seconds):
                 time.sleep(0.1)
 
     each(publish, range(threads), threads)
+    require(len(ids) >= at_least, "the stores were not filled")
     return ids
 
 

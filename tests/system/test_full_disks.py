@@ -38,8 +38,7 @@ def test_removals_make_room_in_peers_that_filled_during_a_split(site):
     """R17, R18, D8: removing a third of the images from full peers deletes their postings, and makes room again."""
     # With no option a split is under way in about two runs of three. The stores are full at about 96,000 postings.
     peer, *_ = site.found(3, "--max-disk", "20MB", "--split-at", "85000")
-    ids = fill(site.peers, 16, 4)
-    require(len(ids) > 100, "the stores were not filled")
+    ids = fill(site.peers, 16, 4, at_least=101)
     each(peer.erase, ids[::3], 32)
     time.sleep(10)
     is_freed = until(lambda: peer.status()["stored"]["room_bytes"] > 0, 60, pause=2)
@@ -51,8 +50,7 @@ def test_removals_make_room_in_peers_that_filled_during_a_split(site):
 def test_removals_make_room_if_all_but_two_peers_are_full(site):
     sizes = ["20MB"] * 3 + ["200MB"] * 2
     peer, *_ = peers = found([site.new_peer("--max-disk", size, "--split-at", 85000) for size in sizes])
-    ids = fill(peers, 16, 4)
-    require(len(ids) > 100, "the stores were not filled")
+    ids = fill(peers, 16, 4, at_least=101)
     each(peer.erase, ids[::3], 32)
     # One publish can get through before a split has taken the room.
     time.sleep(10)

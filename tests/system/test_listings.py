@@ -100,9 +100,9 @@ def test_the_first_publisher_keeps_the_thumbnail_through_an_edit(site):
     assert sure(lambda: visitor.get(id_of(rows), "/thumbnail")).endswith(b"first")
 
 
-def publish_all(peers, images):
+def publish_all(peers, images, threads=100):
     """`images` are pairs of descriptors and a name."""
-    each(lambda n: peers[n % len(peers)].save(images[n][0], name=images[n][1]), range(len(images)), 100)
+    each(lambda n: peers[n % len(peers)].save(images[n][0], name=images[n][1]), range(len(images)), threads)
 
 
 @takes_minutes(1)
@@ -124,7 +124,8 @@ def test_an_image_with_6000_ended_listings_aborts_no_holder(site):
     placeholder = descriptors(10**6, 8)
     try:
         for turn in range(4):
-            publish_all(peers, [(placeholder, f"{turn}/{number}.jpg") for number in range(1500)])
+            # One holder's thread takes these in turn. More at once are no quicker, and only come nearer their deadline.
+            publish_all(peers, [(placeholder, f"{turn}/{number}.jpg") for number in range(1500)], threads=20)
             sure(lambda: peers[0].remove(id_of(placeholder)))
     finally:
         assert running(peers) == peers

@@ -90,7 +90,7 @@ def test_a_client_publishes_again_after_all_holders_restart_and_some_move(site):
     def can_publish(peer):
         return all(answer.status == 200 for answer in each(peer.publish, [clustered(next(seeds)) for _ in range(4)]))
 
-    require(all(can_publish(client) for _ in range(25)), "a publish was refused")
+    each(client.save, [clustered(next(seeds)) for _ in range(100)], 4)
     kill(holders)
     time.sleep(2)
     for peer in holders[3::4]:
