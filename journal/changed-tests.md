@@ -758,6 +758,10 @@ Nobody else has read these edits.
 | --- | --- |
 | `test_the_network_view_shows_peers_and_splits` | The same steps and assertions, on an empty network. On the shared one, no word had to split. |
 | `test_a_recovery_fails_and_loses_nothing_while_a_survivors_disk_is_full` | The same assertions. The set-up gives the log's spare blocks back before it fills the disk, and requires the store's own report of a failed write, where any line with "space" did. |
+| the three tests of the page's report of copies | The same steps and assertions, each on an empty network. |
+| `test_a_restore_undoes_a_mistake_and_no_later_write[a death]` | The same assertions. After its 60 s it also waits until the dead peer has lost its votes, which takes 45 s on a calm machine. |
+| both `test_removals_make_room…`, `test_a_client_publishes_again_after_all_holders_restart_and_some_move` | The same assertions. Their set-ups repeat a `busy` publish, as most others do, and save as many images. |
+| `test_an_image_with_6000_ended_listings_aborts_no_holder` | The same listings and assertions, but **a lighter set-up:** 20 publishes of the one image at once, where it was 100. The system was not mended: on a quarter of a core, 100 still starve some. |
 | `Providers.TheLargestFailsAfterRepairsAndJoinsAndEveryRangeAnswers` | The same bound of 60 epochs a minute, over four minutes in place of one. It is there for moves that undo each other, which never end. Five seeds had 19 to 128 in the first minute and 0 to 46 in the next four, so it passed by its seed. |
 
 ### For [edits that hide their original](bugs/edits-hide-their-original.md) and [conditional notes](conditional-notes.md)

@@ -124,7 +124,7 @@ def test_an_image_with_6000_ended_listings_aborts_no_holder(site):
     placeholder = descriptors(10**6, 8)
     try:
         for turn in range(4):
-            # One holder's thread takes these in turn. More at once are no quicker, and only come nearer their deadline.
+            # Each costs a holder milliseconds, so on a slow core 100 at once overload it and some never get through.
             publish_all(peers, [(placeholder, f"{turn}/{number}.jpg") for number in range(1500)], threads=20)
             sure(lambda: peers[0].remove(id_of(placeholder)))
     finally:
