@@ -56,8 +56,8 @@ inline constexpr Duration kQueueOnTrial = 200ms;
 // ranges have three copies meanwhile and a brief pause can count as a relapse.
 inline constexpr std::array<Duration, 4> kProbations = {2s, 8s, 32s, 64s};
 inline constexpr Duration kRelapseWithin = 1min;
-// A holder whose line has failed stays out for as long as it lags, up to this. Each relapse holds up every publish.
-// With the longest probation after it, its ranges still have four copies again within five minutes.
+// A holder whose line has had a queue stays out for as long as it lags, up to this. Each relapse holds up every
+// publish. With the longest probation after it, its ranges still have four copies again within five minutes.
 inline constexpr Duration kStarvedFor = 3min;
 // On time for this long, a peer counts as keeping up.
 inline constexpr Duration kSteadyAfter = 8s;

@@ -123,8 +123,11 @@ void Leases::choose_margin() {
 }
 
 // Readers avoid such a holder, so its lease is worth little. It is the likeliest to be suspended, and every publish
-// then waits for that lease to end.
-bool Leases::is_passed_over() const { return context_.directory.grades().lag_of(context_.self) > 0us; }
+// then waits for that lease to end. Neither holds in an overload.
+bool Leases::is_passed_over() const {
+  const Grades& grades = context_.directory.grades();
+  return grades.lag_of(context_.self) > 0us && grades.can_spare_machines(kLagOfAQueue);
+}
 
 // The end of an unasked promise lies a beat further from the holder's last sign of life. A majority's is the earliest
 // of the four, so in a team each holder calls somebody: the lowest calls all, and the others call in a ring.

@@ -33,6 +33,7 @@ constexpr int kGapsInALife = 8;
 constexpr int kRenewalsInALife = 3;
 
 constexpr size_t kMachinesForEachBadLine = 24;
+constexpr size_t kMachinesForEachSpared = 8;
 
 constexpr size_t kHeaderBytes = sizeof(uint8_t) + sizeof(uint16_t);
 constexpr size_t kGradesInADatagram = 8;
@@ -77,6 +78,10 @@ size_t Grades::count_machines(Duration least_lag) const {
 
 bool Grades::do_many_machines_lag(Duration least) const {
   return count_machines(least) > std::max<size_t>(peers_.machine_count() / kMachinesForEachBadLine, 1);
+}
+
+bool Grades::can_spare_machines(Duration least_lag) const {
+  return count_machines(least_lag) * kMachinesForEachSpared <= peers_.machine_count();
 }
 
 Duration Grades::lag_of(Subject subject) const {

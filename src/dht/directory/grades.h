@@ -29,6 +29,8 @@ class Grades final : private transport::Rider {
   size_t count_machines(Duration least_lag) const;
   // More than have a bad line by chance.
   bool do_many_machines_lag(Duration least) const;
+  // So few lag that much that the others can do without them.
+  bool can_spare_machines(Duration least_lag) const;
 
  private:
   void board(size_t room, std::string& out) override;

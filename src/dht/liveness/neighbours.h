@@ -54,7 +54,9 @@ struct Neighbour {
   Time line_clear_since{};
   // When a reply was last lost or queued on the way, which a peer that merely stalls does not cause.
   Time line_failed_at = Time::min();
-  // When it last lagged after such a failure. It may pass its trials all the same, but writes would bring the queue
+  // The same, but queued.
+  Time queued_at = Time::min();
+  // When it last lagged after a queue. It may pass its trials all the same, but writes would bring the queue
   // back.
   Time starved_at{};
   // When it had last been on time for kSteadyAfter.

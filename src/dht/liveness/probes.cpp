@@ -44,7 +44,7 @@ Task<std::optional<transport::Reply>> Probes::timed_call(transport::Contact to, 
     called.on_time_since = called.line_clear_since = now;
   }
   if (reply->round_trip > called.least_round_trip + kQueueOnTrial) {
-    called.line_failed_at = now;
+    called.line_failed_at = called.queued_at = now;
   }
   if (to.address != context_.self.address) {
     neighbours_.note_round_trip(took);

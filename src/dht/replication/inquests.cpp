@@ -21,7 +21,6 @@ constexpr Duration kLongestPassableRoundTrip = 5s;
 // the round trip that is borne falls with the square of their number. See journal/starved-hosts.md.
 constexpr int64_t kFewMachines = 16;
 constexpr Duration kRoundTripAlwaysBorne = 250ms;
-constexpr size_t kMachinesForEachSpared = 8;
 // A grade follows a growing queue from afar.
 constexpr int kGradesInARoundTrip = 7;
 // Doing without one machine is little use while many have this much, however much more it has.
@@ -130,8 +129,7 @@ bool Inquests::is_swamped(const PeerInfo& suspect) const {
       lag * kGradesInARoundTrip >= borne || (machines_further_than(borne / 2) <= 1 && !is_overloaded());
   // Grades follow a lag only to within a factor of two, so those of equal ones may be four times apart.
   const Duration like_its = std::clamp(lag / 4, kLagOfAQueue, kGradeOfADeepQueue);
-  return is_its_own_queue && grades.lag_of(context_.self) < like_its &&
-         grades.count_machines(like_its) * kMachinesForEachSpared <= machines;
+  return is_its_own_queue && grades.lag_of(context_.self) < like_its && grades.can_spare_machines(like_its);
 }
 
 Task<> Inquests::hold(Config config, PeerInfo suspect, bool is_silent) {

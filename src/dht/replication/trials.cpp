@@ -8,7 +8,6 @@ namespace mosaic::dht {
 namespace {
 
 constexpr size_t kMostBytes = size_t{128} * 1024;
-constexpr int kJittersInARoundTrip = 16;
 
 // It doubles with each second on time, so a thin line that others share is never overfilled for long.
 size_t allowance(Duration on_time) { return on_time < 2s ? 0 : kMostBytes >> std::max<int64_t>(7 - (on_time / 1s), 0); }
@@ -71,10 +70,9 @@ void add_deletions(Replica& replica, size_t member, size_t allowed, wire::Forwar
 }
 
 void note_whether_starved(Context& context, const Member& out) {
-  const Neighbour& known = context.neighbours[out];
-  // A long path's jitter gives sound machines slight grades, which must not keep them out after a cut.
-  const Duration jitter = std::min(known.least_round_trip / kJittersInARoundTrip, kLagOfStalls);
-  if (known.line_failed_at > context.now() - kStarvedFor && context.directory.grades().lag_of(out.peer) > jitter) {
+  // A cut or a sleep only loses replies, and a slight grade is then no reason to stay out.
+  if (context.neighbours[out].queued_at > context.now() - kStarvedFor &&
+      context.directory.grades().lag_of(out.peer) > 0us) {
     context.neighbours.edit(out.peer.incarnation, context.now()).starved_at = context.now();
   }
 }
