@@ -22,4 +22,6 @@ Extrapolating a growing queue by three or eight periods let in as much on three 
 
 **With [a wait at the first sign](../first-sign-of-a-flood.md)** 120 to 300 ms of a flood on lines get in, and service is back within 5 s of its end. The whole flood still keeps under 80% of the peak on about half of the seeds.
 
+On starved machines that varies widely. Over five seeds the flood kept 58 to 92% before [the cures for starved hosts](../starved-hosts.md), and 53 to 116% after. Service was back after 2.6 to 3.7 s in nine of those ten runs, and after 5.6 s in one.
+
 **Test.** `Teams.TenTimesWhatTheLinesCarry` and `StarvedMachines.TenTimesWhatTheyBear` are expected failures. `Hubs.TenTimesThePublishesThatTheyCarry` is an expected failure. It fails for real below 40% of the peak.

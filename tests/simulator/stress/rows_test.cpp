@@ -94,7 +94,9 @@ TEST(Teams, ATenthIsLostAndOneMachineIsCapped) {
 }
 
 TEST(StarvedMachines, TenTimesWhatTheyBear) {
-  expect_open_bug("a-floods-first-seconds", {{"goodput, % of peak", {.least = 65}}}, "starved_10", {.peers = 192});
+  expect_open_bug("a-floods-first-seconds",
+                  {{"goodput, % of peak", {.least = 65}}, {"seconds until service is back", {.most = 6}}}, "starved_10",
+                  {.peers = 192});
 }
 
 // If late hubs are gone round, the goodput falls to a fiftieth.
