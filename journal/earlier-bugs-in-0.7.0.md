@@ -21,6 +21,8 @@ No script that passes with 0.6.0 fails with 0.7.0.
 
 The eight that now pass in the last two rows are those of [the right machines](right-machines.md). Outside the last row the controls pass too, but for one in an emulator, which was not run.
 
+At 61d2d9d2, 148 of those 150 ran again on two cores, and all passed, as did the controls of the users' reports. The emulator's and one of the large networks were left out for time.
+
 These six fail alike in both versions. Each has a line in the known issues, and a test that is expected to fail.
 
 | bug | with 0.7.0 |
