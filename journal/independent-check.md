@@ -66,17 +66,39 @@ The median `GET` took about 200 ms, where it takes 3. Three runs then missed a w
 | b0181a01 | `run --peers 12 --machines 6 --partitions --disks --seed 7102 --rate 15`, every fault | **Failed** in `broken_paths`, its last. Every image was read back. We stopped it during the final removals. No loss or wrong answer in 183,224 answers |
 | b0181a01 | `stale --peers 7 --seed 7105 --split-at 600`, six rounds of `stale_majority` and `medley` | **Failed** by the dropped requests alone |
 | b0181a01 | `run --peers 5 --partitions --wide --seed 7106 --rate 6`, ten of the wide faults | kept |
-FINAL
+| 61d2d9d2 | `stale --peers 520 --machines 65 --seed 9011 --rate 8` | kept, in 73,569 answers |
+| 61d2d9d2 | `run --peers 104 --machines 13 --partitions --seed 9016 --rate 6`: a stuttering machine, a lossy line, broken paths, a partition and a lost machine | kept, in 24,534 |
+| 61d2d9d2 | `run --peers 12 --machines 6 --partitions --disks --seed 9013 --rate 8`, ten faults | kept, in 12,012 |
+| 61d2d9d2 | `stale --peers 7 --seed 9012 --rate 12` | kept, in 26,418 |
+| 61d2d9d2 | `stale --peers 5 --seed 9015 --rate 10 --split-at 600`, two rounds of `stale_majority` and `medley` | kept, in 11,760 |
+| 61d2d9d2 | `run --peers 3 --partitions --disks --wide --seed 9014 --rate 8`, ten faults with `foreign_folder` | kept, in 9,397 |
+
+The runs on 520 and 5 peers had two and four changes between holder and client, whose dropped requests are excused. The load was light throughout, at 6 to 20 stories a second, so none of this shows behaviour in an overload.
+**None ran on ca5751c9,** which then changed when a lagging holder stays out and how long its lease is, nor with the last compiler profile. We only read that change. `check long` did not run whole.
 
 ### Upgrades
 
 `bench/upgrade.py` on seven real peers of the earlier releases, with pauses of up to 100 s. Each run also restores a backup of the old version, and syncs and searches with its commands.
 
-| from | level | at d6004161: all at once; one by one | FINALUP |
-| --- | --- | --- | --- |
-| ad6085a2 | 2 | whole; whole |
-| f5658c8b, then ad6085a2 | 1 | whole; whole |
-| f5658c8b | 1 | whole; not run |
+| from | level | to d6004161 | to 4b793131 | to 61d2d9d2 |
+| --- | --- | --- | --- | --- |
+| ad6085a2 | 2 | both ways | both ways | both ways |
+| f5658c8b, then ad6085a2 | 1 | both ways | both ways | both ways |
+| f5658c8b | 1 | all at once | | |
 
-That script uses today's Python client and three of the old commands. So we also ran 194 of the tests of 0.6.0, with its own client, against new peers: those of HTTP, Python, syncs, collections, copies and members.
-COMPAT
+"Both ways" is all at once, and one by one in a random order. In each of these 13 runs all 50 to 71 pictures were whole, and none of the 2 to 8 removed ones came back.
+
+That script uses today's Python client and three of the old commands. So we also ran 189 of the tests of 0.6.0, with its own client, against new peers: those of HTTP, Python, syncs, collections, copies and members.
+At 61d2d9d2, once its OpenAPI file allowed further fields, 183 passed with the old commands and 182 with the new.
+
+| tests that fail | why |
+| --- | --- |
+| 3 | They compare whole listings, which have gained `published_at` |
+| 2 | They compare the OpenAPI file and its parameters, which have grown |
+| 1, with the old commands | It compares the command's version with the peer's |
+| 2, with the new commands | `--replace` refuses a picture that is no copy, as the changelog says |
+
+### A fresh clone and the package
+
+At d6004161 and at c0062ba0, which has the peers of 61d2d9d2, `make demo` found all 17 photographs in a fresh clone. The package of `make deb` was installed with `apt` over a private overlay of the system.
+The README's commands then found a cropped copy on eight live peers, and so did the installed Python client. The machine had the packages and a compiler cache already. We did not run `make test` there, since `.ci/run` includes it.
