@@ -225,7 +225,7 @@ Nobody waits for the vote, but the first write after it waits until the suspende
 | 450 ms and two round trips | always |
 | more, which fades within half a minute | after the holder has stalled, or has had to ask further voters |
 | up to 3 s in all | while there are queues |
-| 450 ms and no more | while the holder is itself [graded](starved-hosts.md) |
+| 450 ms and no more | while the holder is itself [graded](starved-hosts.md), unless over an eighth of the machines have queues |
 
 No write waits for a holder that has itself voted for its suspension, or has stopped cleanly.
 
@@ -242,7 +242,7 @@ Those three decide only all together, so if one of them dies too, it takes a new
 
 A suspended holder shows that it keeps up while no write waits for it. Each second it gets a **trial** of batches that it has missed, which it must sync and answer with as many bytes.
 Deletions come first, so that a slow holder still loses what users remove. It must be on time for 2 s. A line that has lost or queued replies, and each relapse within a minute, raise that to 8, 32 and 64 s.
-For three minutes after its line has failed, that time counts only from the end of its grade.
+For three minutes after its replies have queued, that time counts only from the end of its grade.
 
 On its return it takes the batches that it still lacks from another holder's memory. If those do not reach back far enough, it compares its whole copy.
 Among teams a first holder gets its place back, so routes stay right, and a peer tells the network that it is slow only after 8 s.

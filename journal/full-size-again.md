@@ -104,3 +104,8 @@ The second build, at the whole load as a step.
 - The trial's rise would have spent the main spell at a quarter of the load, since publishes missed at half. We had to stop it by hand.
 - We stopped the first build's whole load before its report, so that row is from one machine's counters.
 - The hot words changed in the same second as the first faults, so their effects are mixed.
+
+## On one computer
+
+With their share of the load, 3,000 real peers on 32 cores completed every search and publish in three runs of two spells (083ef8a7). The search p99 was 15 to 44 ms in five spells and 87 in one, for a target of 50. The host took 89 s of CPU in that run.
+4,800 peers could not be measured. A peer has seven threads, and the system there refused further tasks.

@@ -60,13 +60,15 @@ All five, with these results for six seeds.
 | suspension only once a heartbeat or write is overdue, at 0.5 s | 99.86% | 0.83 | 3.3 | 6.2 | 18 |
 | **a look with each beat, from 0.25 s** | **99.95%** | **0.82** | **2.3** | **4.3** | 19 |
 | the same, but a lag under 10 ms lets the holder return | 99.98% | 0.88 | 2.6 | 6.0 | 25 |
+| as released: the row in bold, with the [mistakes](#mistakes) mended | 99.95% | 0.82 | 2.4 | 4.8 | 20 |
 
 Searches were 99.9% complete without the starved machines, before and after. With them they rose from 95.7% to 96.8%.
 From 5 s after a flood of three times the load, a build with 1 to 4 saved 96% of the others' publishes, where the old one saved 73%.
 
 - The round trip that is borne is 5 s among 16 machines, as before, and falls with the square of their number. Among few machines each is missed, and `bench/starved.py` shows that waiting is then right.
 - No machine is suspended this way once over an eighth are known to have as long a queue. Grades come late, so a sudden flood can take out more.
-- A holder stays out only if its line has lost or queued replies within three minutes. Otherwise a laptop on a jittery line would never return from one stall.
+- A holder stays out only if its replies have queued within three minutes. Otherwise a laptop on a jittery line would never return from one stall.
+- A lagging holder's lease is short only while it could be suspended, so not in an overload.
 
 **What it costs.** A range has three copies for up to three minutes more than the 8 to 96 s of before. We began with five, and a seed then missed the bound on recovery. A lagging holder's lease ends sooner, so a reader that has no other holder rechecks it more often.
 
@@ -80,6 +82,8 @@ Spares are now left out only from 50 ms. Late hearings fell from 4.4% to 2.2% in
 
 - We first let a holder return as soon as its grade dipped. Epochs then rose to 29, and the p99 to 6.1 s.
 - The lowest holder of a team calls all the others, so nobody times it. A test showed that a quarter of the slow holders were never suspended early. It now counts by what it states.
+- We first kept a holder out after lost replies too. Across regions jitter gives sound peers slight grades, so after a cut some stayed out for minutes. A bar of a sixteenth of the round trip only hid that for one draw.
+- A holder that returned was judged by the round trip that it had stated before its suspension, and was suspended again within a second, each time. The new test of returns showed it.
 - We took 10 ms for the least lag of a starved machine. Without a queue it shows 3 to 7.
 
 ## What stands in the way
