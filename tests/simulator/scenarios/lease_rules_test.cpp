@@ -26,6 +26,10 @@ class LeaseRules : public PuppetStage {
         last_promised = promising ? world.now() : last_promised;
         wire::HeartbeatReply reply;
         reply.add_verdicts(promising ? wire::GRANTED : wire::REFUSED);
+        if (stated_end) {
+          reply.add_dated(true);
+          reply.set_lease_end(stated_end->count());
+        }
         return reply;
       };
       script<wire::Heartbeat>(puppets[i], method::kHeartbeat, answer, delay);
@@ -36,6 +40,7 @@ class LeaseRules : public PuppetStage {
 
   bool promising = true;
   Time last_promised;
+  std::optional<Duration> stated_end;
 };
 
 TEST_F(LeaseRules, LeaseNeedsAMajority) {
@@ -218,6 +223,8 @@ class ConfirmationRules : public LeaseRules {
 TEST_F(ConfirmationRules, EachLookupAndReadOfARecordOrCatalogueNeedsAMajorityBesidesTheLease) {
   constexpr ServiceId kRecords{16};
   constexpr ServiceId kCatalogues{17};
+  // Past its end, a holder confirms whatever the service.
+  stated_end = 1h;
   announce(config(1, 1));
   script_promises(3);
   world.run_for(5s);
