@@ -71,7 +71,7 @@ An entry's figures and names are those of its day. The current figures are in [P
 | large data | [ten million images](large-collections.md), [bulk loads](bulk-loads.md), [a trial at full density](dense-trial.md), [a slice of the full size](slice.md), [what grows with the network](what-grows-with-the-network.md) |
 | earlier figures | [of the first working version](first-working-version.md), [of 0.4.0](figures-of-0.4.0.md), [of 96fc6b6](figures-of-96fc6b6.md), [of 0.5.0](figures-of-0.5.0.md) |
 | tools | [the simulator](simulator.md), [stress rows](stress-trials.md), [models](models.md), [the promise check](promise-check.md), [the load generator](load-generator.md), [synthetic images](synthetic-images.md), [an unattended trial](unattended-trial.md), [all checks in twelve minutes](quick-checks.md) → [their rare failures](rare-failures.md), [a quicker build](quick-build.md) |
-| checks | [reviews](review.md), [thirty doubts](doubts-about-the-promises.md), [wider checks](wider-checks.md), [the independent check of 0.7.0](independent-check.md), [trying to break 0.7.0](breaking-0.7.0.md), [its juries](breaking-the-juries.md) and [its relays and second words](breaking-home-lines-and-grades.md), long checks [before 0.5.0](long-checks-after-the-fixes.md) and [before 0.6.0](long-checks-before-0.6.0.md), [forks and restores](checking-merges-from-outside.md), [searches that rest on clocks](checking-the-new-reads.md), [earlier bugs' scripts against 0.7.0](earlier-bugs-in-0.7.0.md) |
+| checks | [reviews](review.md), [thirty doubts](doubts-about-the-promises.md), [wider checks](wider-checks.md), [the independent check of 0.7.0](independent-check.md), [trying to break 0.7.0](breaking-0.7.0.md), [its juries](breaking-the-juries.md) and [its relays and second words](breaking-home-lines-and-grades.md), long checks [before 0.5.0](long-checks-after-the-fixes.md), [before 0.6.0](long-checks-before-0.6.0.md) and [before 0.7.0](long-checks-before-0.7.0.md), [forks and restores](checking-merges-from-outside.md), [searches that rest on clocks](checking-the-new-reads.md), [earlier bugs' scripts against 0.7.0](earlier-bugs-in-0.7.0.md) |
 | after 0.5.0 | [confirming searches again](confirming-again.md), [fetching with libcurl](fetching-with-libcurl.md), [what was kept of the work after 0.5.0](left-out-after-0.5.0.md), [how a sync learns that notes may be lost](notes-after-a-recovery.md), [one rule for each question of a sync](one-rule-for-each-question-of-a-sync.md), [a search reads every copy](reading-the-crowd.md) → [a crowd is told by its copies](sounding-the-crowd.md) → [calling the roll](calling-the-roll.md), [pacing a takedown](pacing-a-takedown.md), [making orders safe to give](safe-orders.md), [what new testers found after 0.5.0](testers-after-0.5.0.md) |
 | level 2 | [merging part by part](merging-part-by-part.md), [reminding lost records](reminding-lost-records.md), [bursts of racing writes](bursts.md), [features version 5](features-version-5.md), [what it costs](what-level-2-costs.md), [settling the manual](settling-the-manual.md) |
 | bugs | [one file for each](bugs), named by its symptom; [what the fixes cost](cost-of-the-fixes.md); [every test and promise that changed](changed-tests.md); [open bugs without a test](open-bugs-without-a-test.md) |

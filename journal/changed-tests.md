@@ -788,3 +788,13 @@ The author of [the independent check](independent-check.md) read the diffs of th
 | `test_an_image_with_6000_ended_listings_aborts_no_holder` | **Looser.** No test plays the 100 publishes that starve each other now |
 | `test_a_restore_undoes_a_mistake…[a death]`, `test_a_client_publishes_again…`, `test_removals_make_room…` | The same assertions. Their set-ups bear slowness that they used to fail on |
 | all others | As strict or stricter |
+
+## For [the long checks before 0.7.0](long-checks-before-0.7.0.md)
+
+Nobody else has read these edits. Each test passed with its mutation before, and fails with it now.
+
+| test | change |
+| --- | --- |
+| `ConfirmationRules.EachLookupAndRead…` | The same assertions. Its voters state an end |
+| `OpenLevel.OfAnotherNetworkWithTheSameSecretOpensNothing` | The same assertions. All four strangers call, where one did |
+| mutations `silent-hub-trusted`, `nearby-recovery-on-a-small-side` | Each also breaks the second rule that had come to cover it |
