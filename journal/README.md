@@ -15,6 +15,7 @@ An entry's figures and names are those of its day. The current figures are in [P
 | [Sixty thousand peers, and a collapse](sixty-thousand-peers.md) | the first run at full size, and what it taught about overload |
 | [Where the time goes at full size](where-the-time-goes.md) | the machines' limit, each phase of a request, and what broke first among 60,160 peers |
 | [60,160 peers again](full-size-again.md) | the whole load without a collapse, and what still misses |
+| [The last figures of 0.7.0](last-figures-of-0.7.0.md) | 1,440 peers on one computer, a shorter turn for hubs, and a new profile |
 | [Machines that their hosts starve](starved-hosts.md) | five cures for the publishes' wait, in a simulation of that trial, and what is left |
 | [Judging leases by other machines' clocks](reads-without-confirmations.md) | how searches stay right on frozen machines, without asking the voters |
 | [A sync that does not guess](sync-as-a-plan.md) | one rule in place of many fixes |
