@@ -55,3 +55,5 @@ Then the laptops go off or a machine is lost, in calm or during the moves. From 
 
 - Run one at a time, two passed. The third, of 97 peers, failed once more beside other work, and passed when the computer's load had fallen by a third.
 - We then ran two of them three times at once on the three cores: as they were, with no fault, and with 0.6.0. All six failed likewise. Every failed search there was `busy` or `partial`, and no complete answer lacked its image.
+
+A second reader found the three replacements for replication stricter than their originals. The shorter deadline of the one for records only changes its set-up.

@@ -24,3 +24,16 @@ We did not time it alone. The second build also has the other changes since, and
 ## What stands in the way
 
 In a profile of such a network, over half of the peers' time was in the kernel, which wakes a peer 26 times a second. No function of ours had over 1% of that time. So only fewer datagrams would help, and half of them are [the lookups](fewer-teams.md).
+
+## Beside the first working version
+
+`make bench` ran 16 peers three times for each, in turn. A small network still waits longer than it did, and we have not traced why. It has half as many words now.
+
+| | 56abf27 | 0.7.0 |
+| --- | --- | --- |
+| search p50, ms | 2.1, 1.9, 2.2 | **3.0, 2.9, 3.1** |
+| search p99, ms | 4.2, 3.8, 4.5 | **5.4, 5.0, 5.6** |
+| CPU for a search, ms | 10.3, 8.5, 9.6 | 5.4, 6.1, 6.9 |
+| datagrams for a search | 219, 192, 206 | 61, 60, 61 |
+| a heavy edit's original comes first | 93 to 94% | 97 to 98% |
+| seconds to load 2,000 images | 2.8, 2.8, 2.6 | **6.0, 5.6, 5.8** |

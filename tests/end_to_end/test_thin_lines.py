@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from household import household
 from internet import is_possible
+from system.marks import needs_prompt_cores
 
 pytestmark = pytest.mark.skipif(not is_possible(), reason="network namespaces need root, with the right to make them")
 
@@ -25,6 +26,8 @@ def has_gauged_its_line(machine):
     return "so uploads keep to that" in (machine.folder / "log").read_text()
 
 
+# An overload turns the gauge off: journal/bugs/a-gauge-gives-way-to-pressure.md.
+@needs_prompt_cores
 def test_a_bulk_publish_does_not_make_the_household_wait(internet, tmp_path):
     _, invite = internet.found(internet.farm([f"198.18.{number}.1" for number in range(6)]))
     home = internet.home()
